@@ -10,4 +10,4 @@ Found by a model tester.
   opener, a release for the last closer, and a delegation for each releaser. A file tells 256 writing threads apart, not 16.
 - **Cost.** Each such thread costs one read of `/proc` for each ancestor, at most once a second.
 - **Test.** `closed_flock_fences_unrelated_file.py`, `unsavable_file_fails_other_mappings.py`,
-  `exited_writer_thread_blocks_other_users.py`.
+  `exited_writer_thread_blocks_other_users.py`, `script_log_blocks_delete_on_full_disk.py`.

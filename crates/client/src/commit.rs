@@ -240,17 +240,6 @@ impl Client {
         Ok((!is_current).then_some(current))
     }
 
-    /// Moves a state without edits to the visible version, if another site has overwritten its own line of versions.
-    pub(crate) async fn follow_remote_write(&self, state: &Rc<FileState>) -> Result<(), Error> {
-        let _guard = state.version_lock.lock().await;
-        let is_movable = || !state.is_dirty() && !state.has_edits_in_base.get() && state.executor_count.get() == 0;
-        if let Some(file) = self.fetch_successor(state, true).await?.filter(|_| is_movable()) {
-            self.rebase_state(state, file.attributes, file.content).await?;
-            state.is_diverged.set(false);
-        }
-        Ok(())
-    }
-
     /// The current version of the file in which `state` continues.
     async fn fetch_open_file(&self, state: &Rc<FileState>, mask: AccessMask) -> Result<OpenFile, Error> {
         loop {
@@ -287,7 +276,11 @@ impl Client {
     }
 
     /// The version with which a writer of this site has replaced the base of `state`, if there is one.
-    async fn fetch_successor(&self, state: &FileState, follows_remote: bool) -> Result<Option<OpenFile>, Error> {
+    pub(crate) async fn fetch_successor(
+        &self,
+        state: &FileState,
+        follows_remote: bool,
+    ) -> Result<Option<OpenFile>, Error> {
         let writer = self.with_credentials(state.writer.borrow().clone());
         let (inode, base) = (state.get_inode(), state.get_base_version());
         match writer.send_call(Call::CheckVersion { inode, base, follows_remote }).await? {

@@ -17,6 +17,7 @@ use crate::file_state::FileState;
 use crate::file_table::Epoch;
 use crate::mapping_claim::HeldClaim;
 use crate::page_cache::{PageCache, WHOLE_FILE};
+use crate::remote_versions::Writer;
 use crate::{AccessMask, Attributes, Capability, ChunkError, Client, Error, FileKind, FileTime, Inode, NamespaceError};
 
 /// Other sites fetch data only once a version refers to it, so a large file is committed while it is written.
@@ -57,7 +58,8 @@ pub struct File {
     pub(crate) early_claim: Option<Box<HeldClaim>>,
     thread: Cell<ThreadId>,
     is_closed: bool,
-    is_append_only: bool,
+    pub(crate) writer: Option<Rc<Writer>>,
+    is_follower: bool,
     pub(crate) is_abandoned: Cell<bool>,
 }
 
@@ -204,6 +206,8 @@ impl File {
         let thread = Cell::new(client.thread);
         let file = Self {
             id: client.shared.files.allocate_number(),
+            writer: (access.0 & AccessMask::WRITE.0 != 0).then(|| state.add_writer()),
+            is_follower: access == AccessMask::READ && !state.is_diverged.get(),
             client,
             state,
             access,
@@ -212,12 +216,12 @@ impl File {
             early_claim: None,
             thread,
             is_closed: false,
-            is_append_only: false,
             is_abandoned: Cell::new(false),
         };
         file.state.record_observer(file.client.thread, true);
         file.state.handle_count.update(|count| count + 1);
         file.state.reader_count.update(|count| count + usize::from(file.is_readable()));
+        file.state.follower_count.update(|count| count + usize::from(file.is_follower));
         if file.is_writable() {
             file.client.record_thread(file.client.thread);
             file.state.writer_count.update(|count| count + 1);
@@ -245,9 +249,7 @@ impl File {
     /// Declares that this writable handle only appends. Once its appends are saved, it then no longer keeps the readers of
     /// this client from a version with which another site has replaced them.
     pub fn set_append_only(&mut self) {
-        if self.is_writable() && !std::mem::replace(&mut self.is_append_only, true) {
-            self.state.appender_count.update(|count| count + 1);
-        }
+        self.writer = None;
     }
 
     pub fn is_readable(&self) -> bool {
@@ -326,14 +328,8 @@ impl File {
                 result => result?,
             }
         }
-        let has_only_appenders = state.writer_count.get() == state.appender_count.get();
-        if is_outdated
-            && state.is_diverged.get()
-            && has_only_appenders
-            && state.reader_count.get() > 0
-            && state.check_not_fenced().is_ok()
-        {
-            caller.follow_remote_write(state).await?;
+        if is_outdated && state.is_diverged.get() && state.check_not_fenced().is_ok() {
+            caller.follow_for_readers(state).await?;
         }
         caller.commit_appends(state, false).await?;
         let known @ Attributes { inode, size, allocated_bytes, mtime, version, .. } = self.get_known_attributes();
@@ -358,6 +354,7 @@ impl File {
         let caller = self.get_caller();
         self.state.check_not_fenced()?;
         self.refresh_if_outdated().await?;
+        self.record_read();
         let range = offset.min(self.get_size())..offset.saturating_add(length as u64).min(self.get_size());
         let earlier = (fills_cache && self.state.editor.has_append()).then(|| self.state.editor.take_snapshot(&range));
         caller.commit_appends(&self.state, fills_cache).await?;
@@ -483,6 +480,8 @@ impl File {
             drop(state.version_lock.lock().await);
         }
         state.check_not_fenced()?;
+        let _guard = self.writer.as_ref().map(|writer| writer.edit_guard.clone());
+        self.leave_remote_version(&caller).await?;
         caller.commit_sibling_edits(state).await?;
         self.refresh_if_outdated().await?;
         let result = async {
@@ -545,7 +544,7 @@ impl Drop for File {
         self.state.reader_count.update(|count| count - usize::from(self.is_readable()));
         self.state.writer_count.update(|count| count - usize::from(self.is_writable()));
         self.state.executor_count.update(|count| count - usize::from(self.access == AccessMask::EXECUTE));
-        self.state.appender_count.update(|count| count - usize::from(self.is_append_only));
+        self.state.follower_count.update(|count| count - usize::from(self.is_follower));
         self.state.abandoned_writer_count.update(|count| count - usize::from(self.is_abandoned.get()));
         self.start_handle_unlock();
         self.start_delegation_return();

@@ -19,6 +19,7 @@ use crate::file_table::FileTable;
 use crate::locks::LockState;
 use crate::mapping_claim::HeldClaim;
 use crate::page_cache::Pages;
+use crate::remote_versions::Writer;
 use crate::truncation_mark::HeldMark;
 use crate::{AttributeChanges, Attributes, Client, Credentials, Error, FileTime, Inode, NamespaceError, TimeUpdate};
 
@@ -60,8 +61,9 @@ pub(crate) struct FileState {
     pub handle_count: Cell<usize>,
     pub reader_count: Cell<usize>,
     pub writer_count: Cell<usize>,
-    /// The writers that neither read nor write at an offset.
-    pub appender_count: Cell<usize>,
+    pub writers: RefCell<Vec<Weak<Writer>>>,
+    /// The handles that only read, apart from those that were opened on a version that is no longer visible.
+    pub follower_count: Cell<usize>,
     /// The writers that have called [`crate::File::abandon_edits`].
     pub abandoned_writer_count: Cell<usize>,
     /// The edits are discarded once the running commit has released the version lock.
@@ -126,7 +128,8 @@ impl FileState {
             handle_count: Cell::new(0),
             reader_count: Cell::new(0),
             writer_count: Cell::new(0),
-            appender_count: Cell::new(0),
+            writers: RefCell::default(),
+            follower_count: Cell::new(0),
             abandoned_writer_count: Cell::new(0),
             has_abandoned_edits: Cell::new(false),
             executor_count: Cell::new(0),
@@ -359,7 +362,11 @@ impl FileState {
 
     /// Makes the next commit a concurrent version, by a base that no version has or descends from.
     pub fn detach_base(&self) {
-        self.base_version.set(VersionId { time: self.opened_at, origin: SiteId(u16::MAX), sequence: self.id as u32 });
+        self.base_version.set(VersionId {
+            time: self.opened_at,
+            origin: SiteId(u16::MAX),
+            sequence: self.table.allocate_number() as u32,
+        });
     }
 
     /// Continues in the inode of `current`, with the same bytes, if this client or another has brought the file back there.

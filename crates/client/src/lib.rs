@@ -51,6 +51,7 @@ mod occupants;
 mod page_cache;
 mod page_reads;
 mod paths;
+mod remote_versions;
 mod replacement;
 mod revival;
 mod site;

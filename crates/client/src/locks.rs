@@ -23,6 +23,7 @@ use crate::error::expect_reply;
 use crate::file_state::FileState;
 use crate::lock_delegation::{Delegation, RECALL_TIMEOUT};
 use crate::lock_set::LockSet;
+use crate::remote_versions::Writer;
 use crate::{AccessMask, Client, Error, File, FileLock, Inode, LockOwner, LockRange, NamespaceError};
 
 /// A fifth of the lease.
@@ -163,6 +164,7 @@ impl File {
         }
         self.share_locks().await?;
         let (client, state, access) = (self.get_caller(), self.state.clone(), self.access);
+        let writer = self.writer.clone();
         let (sender, receiver) = oneshot::channel();
         self.client.get_runtime().spawn(async move {
             let lock_state = state.get_locks();
@@ -171,7 +173,7 @@ impl File {
                 return;
             }
             let previous = state.get_locks().held.borrow().clone();
-            let result = client.take_lock(&state, lock, access).await;
+            let result = client.take_lock(&state, lock, access, writer.as_ref()).await;
             let restore_locks = async || {
                 let lock_state = state.get_locks();
                 let _guard = lock_state.delegation.store_lock.lock().await;
@@ -192,6 +194,7 @@ impl File {
         let acknowledgement = result.unwrap_or(Err(Error::Unavailable { shard: self.get_home_shard() }))?;
         self.state.get_locks().remove_from_handles(lock.owner, lock.range);
         self.state.get_locks().handle_locks.borrow_mut().entry(self.id).or_default().insert_lock(lock);
+        self.writer.iter().for_each(|writer| writer.has_seen_move.set(true));
         let _ = acknowledgement.send(());
         Ok(())
     }
@@ -314,7 +317,13 @@ impl File {
 
 /// The changes run under the change lock and the store lock. A delegation ends under only the latter.
 impl Client {
-    async fn take_lock(&self, state: &Rc<FileState>, lock: FileLock, access: AccessMask) -> Result<(), Error> {
+    async fn take_lock(
+        &self,
+        state: &Rc<FileState>,
+        lock: FileLock,
+        access: AccessMask,
+        writer: Option<&Rc<Writer>>,
+    ) -> Result<(), Error> {
         let lock_state = state.get_locks();
         let guard = lock_state.delegation.store_lock.lock().await;
         let mut locks = state.get_locks().held.borrow().clone();
@@ -342,7 +351,7 @@ impl Client {
         if [granted_version, version].into_iter().flatten().any(|version| version != state.get_base_version()) {
             let current = self.refresh_state(state, access).await?;
             if current.is_some() && is_first_lock {
-                self.follow_remote_write(state).await?;
+                self.follow_remote_write(state, writer).await?;
             }
         }
         state.pages.wait_for_invalidation().await;

@@ -72,6 +72,9 @@ impl HeldClaim {
     }
 
     async fn restore_claim(self: Rc<Self>) {
+        // A lock that is taken after the loss refreshes the pages.
+        let is_locked = self.session.get().is_some()
+            && self.state.upgrade().is_some_and(|state| state.get_locks().get_registration().is_some());
         match self.client.send_claim(self.request.get(), ClaimAction::Restore).await {
             Ok(session) => self.session.set(session),
             Err(error) if error.is_not_found() => self.session.set(None),
@@ -81,7 +84,7 @@ impl HeldClaim {
         // Otherwise the mapping may be gone. Each watch tries again, and a write-back checks the claim.
         if let Some(state) = self.state.upgrade().filter(|state| state.pages.has_been_mapped.get())
             && self.session.get().is_none()
-            && (state.editor.has_write_back() || state.get_locks().get_registration().is_some())
+            && (state.editor.has_write_back() || is_locked)
         {
             tracing::warn!(inode = ?self.request.get().inode, "the claim on a mapped file is lost");
             state.fence_handles();

@@ -134,3 +134,21 @@ fn many_claims_delay_no_call() {
         assert!(simulation.get_time() - start < Duration::from_millis(500));
     });
 }
+
+#[test]
+fn a_lock_after_the_loss_of_a_claim_does_not_fence_a_saved_mapping() {
+    run_test(5, async |fixture| {
+        let (process, client) = fixture.create_pausable_client();
+        client.write_file(b"f", b"old").await.unwrap();
+        let file = claim_file(&client).await.unwrap();
+        file.write_back_pages(0, b"new".into()).await.and(file.sync().await).unwrap();
+        process.pause();
+        fixture.sleep(2 * LOCK_LEASE).await;
+        let _successor = claim_file(&fixture.create_client(AUSTIN)).await.unwrap();
+        process.resume();
+        fixture.sleep(LOCK_LEASE).await;
+        file.try_lock(crate::revival::LOCK).await.unwrap();
+        fixture.sleep(LOCK_LEASE).await;
+        file.write_at(0, b"N").await.and(file.close().await).unwrap();
+    });
+}

@@ -8,12 +8,10 @@ lost the file that it saved there.
 **Fix.** An empty replica of the topology shard starts a group only when every node of its site in the cluster file has answered a request
 for a newer map. Other shards wait for that one, so the first start needs no connection between all pairs of nodes.
 
-A marker that the administrator gives to the first start would also cover old cluster files. It was not built: it adds a step to each deployment,
-and an image of a machine restores it.
+That left founders whose cluster files all predate every `node add`: their files and disks equal those of the first start. A marker file or an option
+would not help, because an image of the machine restores it. So empty nodes also wait for `pandofs site create`, whose permission they keep only in
+memory. The command runs in the authority's directory, and gives it only when every node of that cluster file answers and is empty.
 
-**Remains.** Founders whose cluster files all predate every `node add` cannot tell their start from the first one. `founders_with_first_cluster_file`
-shows that, and is expected to fail.
+**Cost.** One more command in a deployment. No shard of a new site starts before all its nodes have.
 
-**Cost.** No shard of a new site starts before all its nodes have, as the documents already said.
-
-**Test.** `removed_and_emptied_founding_nodes_do_not_found_the_site_again`.
+**Test.** `removed_and_emptied_founding_nodes_do_not_found_the_site_again`, and the case `founders_with_first_cluster_file`.

@@ -2,7 +2,7 @@
 """Three nodes are added, and the three founding nodes are removed, stopped and emptied. Their machines never got a newer
 cluster file, and still have their keys. After a power loss, they and a client start before the current nodes.
 Control: they have the current cluster file.
-Right outcome: calls fail until the current nodes start. No listing omits the old file."""
+Right outcome: calls and `site create` fail until the current nodes start. No listing omits the old file."""
 
 import subprocess
 import time
@@ -28,6 +28,9 @@ def check_founding_nodes(work_directory: Path) -> Result:
         if not IS_CONTROL:
             (work_directory / node / "cluster.toml").write_text(first_cluster_file)
         subprocess.Popen([BINARY, "server", "--node", node, "--cluster", work_directory / node], stderr=subprocess.DEVNULL)
+    creation = cluster.run_admin("site create", "austin", "--timeout", 3, check=False)
+    if creation.returncode == 0:
+        return Result(False, f"site create: {creation.stdout!r}")
     time.sleep(3)
     mount = work_directory / "new-mount"
     mount.mkdir()

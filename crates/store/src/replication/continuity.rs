@@ -18,6 +18,7 @@ use super::Replication;
 use crate::StoreError;
 use crate::replication::log::read_segment;
 use crate::shard::leader::Leader;
+use crate::shard::rows::ShardState;
 
 /// What a leader has learnt from the peers that have answered a probe of its own log.
 #[derive(Default)]
@@ -58,6 +59,14 @@ pub(crate) struct StreamPosition {
     pub through: u64,
     /// The timestamp of the last item up to `through`, or 0. `None` if it is not known.
     pub last_item: Option<u64>,
+}
+
+impl ShardState {
+    pub fn get_position(&self, origin: SiteId) -> StreamPosition {
+        // An added site can start at a position without knowing the item before it.
+        let last_item = Some(self.last_items.get(origin)).filter(|&item| item > 0 || self.imported.get(origin) == 0);
+        StreamPosition { through: self.received.get(origin), last_item }
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -25,7 +25,7 @@ use crate::shard::command::{Command, TransactionId};
 use crate::shard::leader::Leader;
 use crate::shard::replica::Replica;
 use crate::shard::rows::FIRST_RESERVED_TAG;
-use crate::shard::rows::{MERGE_STATE_KEY, MergeState, Series};
+use crate::shard::rows::{MARKS_KEY, MERGE_STATE_KEY, Marks, MergeState, Series};
 use crate::{Application, Row, SiteSnapshot, SnapshotError, StoreError, VersionVector};
 use pandofs_progress::list_active_sites;
 use pandofs_progress::{SitePosition, SyncError, get_site_position};
@@ -79,6 +79,8 @@ pub(crate) enum ImportStep {
     Activate,
     /// For a shard of the source, whose stream otherwise ends at its last write. It is not proposed.
     AdvanceWatermark(u64),
+    /// Precedes `Finish`. The last item of the source in the snapshot, by which the new site detects a restore of the source.
+    SetLastItem(SiteId, u64),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -132,6 +134,10 @@ impl Replica {
                     self.table.put(key, value);
                 }
                 self.table.put(Series::Log(source).encode_key(page, None), items);
+                ImportPhase::Loading
+            }
+            (ImportPhase::Loading, ImportStep::SetLastItem(source, timestamp)) => {
+                self.state.last_items = VersionVector::from_iter([(source, timestamp)]);
                 ImportPhase::Loading
             }
             (ImportPhase::Loading, ImportStep::Finish { timestamp, state }) => {
@@ -251,6 +257,31 @@ async fn get_peer_positions(router: &Rc<ShardRouter>, peers: &[SiteId]) -> Resul
     }
 }
 
+/// For each shard, the timestamp of the last item that `source` has published up to the timestamp of its `snapshot`, or 0.
+async fn find_last_items(
+    router: &Rc<ShardRouter>,
+    source: SiteId,
+    snapshot: &SiteSnapshot,
+) -> Result<Vec<u64>, SnapshotError> {
+    // A snapshot has the store's own rows as of its opening. The source trims no later item before the import has ended.
+    let later_snapshot = SiteSnapshot::create(router, source).await?;
+    let find_item = async |shard| {
+        let rows = snapshot.scan_page(shard, KeyRange::with_prefix(MARKS_KEY)).await?;
+        let marks = rows.first().and_then(|(_, value)| decode::<Marks>(value).ok());
+        let (series, mut last_item) = (Series::Log(source), marks.unwrap_or_default().published);
+        loop {
+            let range = series.get_range(last_item + 1, snapshot.get_timestamp() + 1);
+            match later_snapshot.scan_page(shard, range).await?.last() {
+                Some((key, _)) => last_item = series.decode_timestamp(key),
+                None => return Ok(last_item),
+            }
+        }
+    };
+    let result = try_join_all(router.layout.list_shards().map(find_item)).await;
+    later_snapshot.close().await;
+    result
+}
+
 impl Importer<'_> {
     /// Returns when each of `peers` has merged `required`, the vector of a snapshot of `source`, or is retired.
     async fn wait_for_peers(
@@ -302,7 +333,10 @@ impl Importer<'_> {
         let mut state = state.ok_or(ImportError::UnknownAt(source))?;
         state.merged.set(source, snapshot.get_timestamp());
         (state.complete, state.import_source) = (Default::default(), Some((source, snapshot.get_timestamp())));
-        let copy_shard = async |shard| {
+        let last_items = find_last_items(self.router, source, &snapshot).await?;
+        let copy_shard = async |shard: ShardId| {
+            let step = ImportStep::SetLastItem(source, last_items[shard.to_index()]);
+            self.run_step(shard, step, ImportPhase::Loading).await?;
             let mut range = get_application_range();
             for page in 1.. {
                 let rows = snapshot.scan_page(shard, range.clone()).await?;

@@ -112,10 +112,7 @@ impl Streams {
 
     pub fn load_positions(&self, state: &ShardState) {
         for (origin, through) in state.received.iterate().take(self.logs.len()) {
-            // An added site starts at a position without knowing the item before it.
-            let last_item =
-                Some(state.last_items.get(origin)).filter(|&last_item| last_item > 0 || !state.import.is_active());
-            self.get_log(origin).accepted.set(StreamPosition { through, last_item });
+            self.get_log(origin).accepted.set(state.get_position(origin));
             self.record_durable(origin, through);
         }
     }

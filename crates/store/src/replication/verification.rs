@@ -4,11 +4,15 @@
 //! the topology leader compares each shard's log with the position of each peer, which it asks directly and through the others.
 //!
 //! The result stays in memory, where no backup restores it, and every event loop copies it from the topology replicas. So it
-//! outlasts failovers and rolling restarts. A site with which no answering one has ever had contact is not waited for.
+//! outlasts failovers and rolling restarts.
+//!
+//! A site that an administrator has declared as new does not wait for one with which no answering site has ever had contact.
+//! That declaration stays in memory too, because a backup can be older than any contact.
 
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeSet;
 use std::future::pending;
+use std::mem;
 use std::pin::pin;
 use std::rc::Rc;
 use std::time::Duration;
@@ -43,6 +47,9 @@ const CONTACT_TIMESTAMP: u64 = 1;
 pub(crate) struct Verification {
     is_verified: Cell<bool>,
     verified: Notify,
+    /// Whether this event loop has started with an empty replica of the topology shard.
+    has_started_empty: Cell<bool>,
+    is_declared_new: Cell<bool>,
 }
 
 impl Verification {
@@ -64,10 +71,12 @@ enum Request {
     IsVerified,
     /// For the topology leader. Refused if the site is known to have lost history.
     Accept,
-    /// The position of `target` in the log of `origin`. Another site passes the request on.
+    /// The position of `target` in the log of `origin`. Another site passes the request on. Confirmed if the shard serves calls.
     GetPosition { origin: SiteId, target: SiteId },
     /// Whether the shard's own log has all that `peer` has of it.
     Compare { peer: SiteId, position: StreamPosition },
+    /// For each replica of the topology shard. Refused unless it has started empty.
+    DeclareNew,
 }
 
 #[derive(Default, Serialize, Deserialize)]
@@ -76,6 +85,8 @@ struct Reply {
     position: StreamPosition,
     /// The sites with which the shard has had contact.
     known_sites: Vec<SiteId>,
+    /// In the cluster file of the node that has `position`.
+    site_count: usize,
 }
 
 #[derive(Default)]
@@ -83,6 +94,7 @@ struct Evidence {
     checked_peers: BTreeSet<SiteId>,
     known_sites: BTreeSet<SiteId>,
     first_answer_at: Option<Duration>,
+    is_layout_outdated: bool,
 }
 
 /// Lets `site` send its writes without the answers that it waits for. Returns false if it is refused as restored or retired.
@@ -92,6 +104,11 @@ pub async fn accept_history(router: &Rc<ShardRouter>, site: SiteId, timeout: Dur
     reply.await.map(|reply: Reply| reply.is_confirmed)
 }
 
+/// Tells the topology replicas of `site` that it has never run before.
+pub async fn declare_new_site(router: &ShardRouter, site: SiteId, timeout: Duration) {
+    join_all((0..REPLICA_COUNT).map(|index| ask_replica(router, site, index, Request::DeclareNew, timeout))).await;
+}
+
 /// Returns when all topology replicas of `sites` know that their site has lost no history. Until then, a partition can hold its writes.
 pub async fn wait_for_verification(router: &ShardRouter, sites: impl Iterator<Item = SiteId>) {
     join_all(sites.flat_map(|site| (0..REPLICA_COUNT).map(move |index| poll_replica(router, site, index)))).await;
@@ -99,21 +116,29 @@ pub async fn wait_for_verification(router: &ShardRouter, sites: impl Iterator<It
 
 /// Returns when the replica `index` of the topology shard of `site` has the result of the verification.
 async fn poll_replica(router: &ShardRouter, site: SiteId, index: usize) {
-    let shard = ShardId::TOPOLOGY;
-    let payload = encode(&Envelope::new(shard, 0, Request::IsVerified));
-    loop {
-        let address = router.layout.get_shard_address(router.list_replicas(site, shard)[index], shard);
-        let reply = router.network.call(address, Service::History, payload.clone(), MAX_RETRY_DELAY).await.ok();
-        let reply = reply.and_then(|payload| decode::<Envelope<Result<Reply, RouteError>>>(&payload).ok());
-        if reply.is_some_and(|reply| reply.body.is_ok_and(|reply| reply.is_confirmed)) {
-            return;
-        }
+    while !ask_replica(router, site, index, Request::IsVerified, MAX_RETRY_DELAY).await {
         router.runtime.sleep(RETRY_DELAY).await;
     }
 }
 
+/// Returns whether the replica `index` of the topology shard of `site` has confirmed `request`.
+async fn ask_replica(router: &ShardRouter, site: SiteId, index: usize, request: Request, timeout: Duration) -> bool {
+    let shard = ShardId::TOPOLOGY;
+    let address = router.layout.get_shard_address(router.list_replicas(site, shard)[index], shard);
+    let reply = router.network.call(address, Service::History, encode(&Envelope::new(shard, 0, request)), timeout);
+    let reply = reply.await.ok().and_then(|payload| decode::<Envelope<Result<Reply, RouteError>>>(&payload).ok());
+    reply.is_some_and(|reply| reply.body.is_ok_and(|reply| reply.is_confirmed))
+}
+
 impl Replication {
+    pub(crate) fn is_new_site(&self) -> bool {
+        self.shards.options.is_new_site || self.verification.is_declared_new.get()
+    }
+
     pub(crate) fn start_verification(self: &Rc<Self>) {
+        let groups = self.shards.consensus.get_status().groups;
+        let is_empty = groups.iter().any(|group| group.shard == ShardId::TOPOLOGY && group.last_index == 0);
+        self.verification.has_started_empty.set(is_empty);
         let this = self.clone();
         register_shard_service(&self.shards.router, Service::History, move |ShardRequest { shard, body, .. }| {
             this.clone().serve_history(shard, body)
@@ -154,7 +179,7 @@ impl Replication {
                 let mut missing =
                     Vec::from_iter(peers.iter().copied().filter(|peer| !evidence.checked_peers.contains(peer)));
                 let is_complete = missing.is_empty();
-                missing.retain(|peer| evidence.known_sites.contains(peer));
+                missing.retain(|peer| !self.is_new_site() || evidence.known_sites.contains(peer));
                 let has_timed_out = evidence.first_answer_at.is_some_and(|time| now >= time + ANSWER_TIMEOUT);
                 if is_complete || missing.is_empty() && has_timed_out {
                     return self.verification.set_verified();
@@ -177,7 +202,19 @@ impl Replication {
                 let reply = router.call_leader::<_, Reply>(receiver, shard, Service::History, request, timeout);
                 Box::pin(reply.inspect_err(move |_| self.measure_round_trip(receiver)))
             };
-            let (Reply { position, known_sites, .. }, _) = select_ok(receivers.iter().map(ask_site)).await?;
+            let (Reply { is_confirmed: is_serving, position, known_sites, site_count }, _) =
+                select_ok(receivers.iter().map(ask_site)).await?;
+            // The cluster file can have been restored too, and the site that it lacks cannot be asked.
+            if site_count > router.layout.sites.len() {
+                if !mem::replace(&mut evidence.borrow_mut().is_layout_outdated, true) {
+                    tracing::error!("the cluster file of this node lacks a site that was added; no write is sent");
+                }
+                return Err(StoreError::Aborted);
+            }
+            // A site that awaits its import is no contact.
+            if !is_serving && position.through == 0 {
+                return Ok(());
+            }
             evidence.borrow_mut().known_sites.extend(known_sites.into_iter().chain([peer]));
             let request = Request::Compare { peer, position };
             let reply: Reply = router.call_leader(site, shard, Service::History, &request, CALL_TIMEOUT).await?;
@@ -214,17 +251,18 @@ impl Replication {
         let is_peer = |other| self.shards.list_peer_sites().any(|peer| peer == other);
         let is_confirmed = match request {
             Request::IsVerified => self.verification.is_verified.get(),
+            Request::DeclareNew => {
+                self.verification.is_declared_new.set(self.verification.has_started_empty.get());
+                self.verification.is_declared_new.get()
+            }
             Request::Accept if shard == ShardId::TOPOLOGY => {
                 get_leader()?;
                 let is_accepted = !self.gossip.borrow().is_refused(site);
                 is_accepted.then(|| self.verification.set_verified()).is_some()
             }
             Request::GetPosition { origin, target } if target == site && is_peer(origin) => {
-                let leader = get_leader()?;
-                let position = self.clone().serve_peer_site(leader.clone(), PeerRequest::Probe(origin));
-                let (position, ()) =
-                    try_join(position, self.record_contact(&leader, origin)).await.map_err(|_| RouteError::NoReply)?;
-                return Ok(Reply { position, known_sites: self.list_known_sites(&leader), ..Reply::default() });
+                let leader = self.shards.get_any_leader(shard).map_err(StoreError::to_route_error)?;
+                return self.report_position(leader, origin).await.map_err(|_| RouteError::NoReply);
             }
             Request::GetPosition { target, .. } if is_peer(target) => {
                 let timeout = self.extend_timeout(target, CALL_TIMEOUT);
@@ -237,6 +275,19 @@ impl Replication {
             _ => return Err(RouteError::Rejected),
         };
         Ok(Reply { is_confirmed, ..Reply::default() })
+    }
+
+    async fn report_position(self: &Rc<Self>, leader: Rc<Leader>, origin: SiteId) -> Result<Reply, StoreError> {
+        let is_confirmed = leader.is_serving.get();
+        let position = if is_confirmed {
+            let position = self.clone().serve_peer_site(leader.clone(), PeerRequest::Probe(origin));
+            try_join(position, self.record_contact(&leader, origin)).await?.0
+        } else {
+            leader.confirm_leadership().await?;
+            self.shards.get_replica(leader.shard).borrow().state.get_position(origin)
+        };
+        let site_count = self.shards.router.layout.sites.len();
+        Ok(Reply { is_confirmed, position, known_sites: self.list_known_sites(&leader), site_count })
     }
 
     async fn compare_position(

@@ -293,6 +293,73 @@ fn a_restored_site_sends_nothing_while_every_holder_of_its_lost_history_is_cut_o
 }
 
 #[test]
+fn a_site_that_is_restored_from_before_its_first_contact_sends_nothing() {
+    Simulation::run(11, async |simulation| {
+        let cluster = Cluster::start(simulation, 3);
+        let [current, outdated, restored] = SITES;
+        simulation.partition_sites(&[&[current], &[outdated], &[restored]]);
+        simulation.sleep(5 * SECOND).await;
+        let backup = cluster.back_up_site(restored);
+        simulation.heal_network();
+        simulation.partition_sites(&[&[current, restored], &[outdated]]);
+        Client::new(&cluster, 2).transfer_amount().await;
+        wait_for_replication(&cluster.administrator, &[restored], &[current], 30 * SECOND).await.unwrap();
+
+        cluster.restore_nodes(backup);
+        simulation.heal_network();
+        simulation.partition_sites(&[&[current], &[outdated, restored]]);
+        let client = Client::new(&cluster, 2);
+        client.transfer_amount().await;
+        simulation.sleep(30 * SECOND).await;
+        assert_eq!(Client::new(&cluster, 1).read_counter(Counter::Transfers(2)).await, 0);
+        assert_eq!(list_awaited_sites(&cluster, restored).await, [current]);
+        simulation.heal_network();
+        simulation.sleep(20 * SECOND).await;
+        assert_eq!(client.try_transfer().await, Err(RouteError::Rejected));
+    });
+}
+
+#[test]
+fn a_site_that_is_restored_with_a_layout_from_before_an_addition_sends_nothing() {
+    Simulation::run(12, async |simulation| {
+        let original = Cluster::start(simulation, 3);
+        let ([first, second, restored], added) = (SITES, SiteId(3));
+        simulation.sleep(5 * SECOND).await;
+        let (backup, cluster) = (original.back_up_site(restored), original.add_site());
+        simulation.sleep(5 * SECOND).await;
+        import_site(&cluster.administrator, added, first, &|_| {}).await.unwrap();
+        simulation.partition_sites(&[&[first, second], &[restored, added]]);
+        Client::new(&cluster, 2).transfer_amount().await;
+        wait_for_replication(&cluster.administrator, &[restored], &[added], 30 * SECOND).await.unwrap();
+
+        original.restore_nodes(backup);
+        simulation.heal_network();
+        Client::new(&original, 2).transfer_amount().await;
+        simulation.sleep(30 * SECOND).await;
+        assert_eq!(list_awaited_sites(&cluster, restored).await, [first, second]);
+    });
+}
+
+#[test]
+fn an_imported_site_detects_a_restore_of_its_idle_source() {
+    Simulation::run(13, async |simulation| {
+        let original = Cluster::start(simulation, 3);
+        retire_sites(&original.administrator, &SITES[1..], 10 * SECOND).await.unwrap();
+        let cluster = original.add_site();
+        let (source, added, administrator) = (SITES[0], SiteId(3), &cluster.administrator);
+        simulation.sleep(5 * SECOND).await;
+        simulation.cut_link(source, added);
+        let (backup, client) = (cluster.back_up_site(source), Client::new(&cluster, 0));
+        client.transfer_amount().await;
+        import_site(administrator, added, source, &|_| {}).await.unwrap();
+        cluster.restore_nodes(backup);
+        simulation.heal_network();
+        simulation.sleep(20 * SECOND).await;
+        assert_eq!(client.try_transfer().await, Err(RouteError::Rejected));
+    });
+}
+
+#[test]
 fn a_restarted_site_sends_once_the_silent_site_is_relayed_retired_or_waived() {
     for (seed, remedy) in (0..).zip(["relay", "retire", "accept"]) {
         Simulation::run(seed, async |simulation| {
@@ -344,7 +411,7 @@ fn a_new_cluster_starts_site_by_site() {
             Client::new(&cluster, index as u8 - 1).transfer_amount().await;
             simulation.sleep(10 * SECOND).await;
             assert_eq!(list_awaited_sites(&cluster, SITES[0]).await, []);
-            cluster.layout.list_nodes(SITES[index]).for_each(|node| cluster.start_node(node));
+            cluster.layout.list_nodes(SITES[index]).for_each(|node| cluster.start_process(node, true));
             let sites = &SITES[..=index];
             wait_for_replication(&cluster.administrator, sites, sites, 15 * SECOND).await.unwrap();
         }

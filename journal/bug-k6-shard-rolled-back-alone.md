@@ -22,5 +22,5 @@ retirement.
 **Test.** The cases `restore_makes_healthy_sites_read_only`, `accepted_loss_blames_healthy_site` and
 `restore_ships_inconsistent_logs`.
 
-**Open.** By reading, a loss of only those commits that no other shard has recorded yet, about the last 0.3 s, is not
-detected. A cluster of one site continues with what it has, and needs `fsck`.
+`bug-shard-loses-its-last-commits.md` covers the commits that no other shard has recorded yet.
+A cluster of one site continues with what it has, and needs `fsck`.

@@ -4,10 +4,8 @@ Model testers noted these from reading the code, or saw them once. Each still ha
 
 | Area | Lead |
 |---|---|
-| Transactions | `recover_transaction` gives `Aborted` for a commit whose decisions are trimmed, so a client could hear "no effect" wrongly |
 | Inodes | Each commit takes one of 2^40 counter values, which the shards divide. At 40 shards and 10,000 commits a second on one, they last about 31 days |
 | Splits | A directory that outgrows one log entry before its split, in a backlog or while a shard has no leader, may never be split |
-| Restores | Commit timestamps spread only by polls that all shards answer, so a rollback goes undetected for longer while one has no leader |
 | Retirement | One that stopped in its first phase is not finished by the retirement of another site. |
 | Commands | `ok-to-stop` and `accept-loss` do not check the cluster file |
 | Commands | `ok-to-stop` approves a vacant dead node that holds the only replicas. `status` reports no leader if only its own machine cannot reach it |

@@ -13,12 +13,15 @@ use crate::flow_control::admission::Demand;
 use crate::merge::delivery::Delivery;
 use crate::merge::job::{Epoch, StepError, StepReply, StepRequest};
 use crate::merge::plan::Interval;
+use crate::shard::audit::{Audit, Audits, Decision};
 use crate::shard::command::TransactionId;
 use crate::shard::leader::Leader;
 use crate::shard::rollback::{CommitReport, CommitVector};
 
 use crate::{StableTimestamps, StoreError, Subject, VersionVector};
 use pandofs_progress::Retirements;
+
+const AUDIT_CALL_TIMEOUT: Duration = Duration::from_secs(5);
 
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub(crate) struct Directive {
@@ -54,6 +57,7 @@ pub(crate) struct Directive {
     pub is_refused: bool,
     /// `None` until all shards have answered one poll of this topology leader.
     pub commits: Option<CommitVector>,
+    pub audits: Audits,
     pub should_trim: bool,
     /// Indexed by site.
     pub peer_merged: Vec<VersionVector>,
@@ -80,6 +84,7 @@ pub(crate) struct ShardReport {
     pub is_checkpoint_overdue: bool,
     pub restored_sites: Vec<SiteId>,
     pub commits: CommitReport,
+    pub pending_audit: Option<Audit>,
     pub received: VersionVector,
     pub complete: VersionVector,
     pub fetches: FetchReport,
@@ -100,6 +105,8 @@ pub(crate) enum CoordinatorRequest {
     Plan(Interval),
     /// From the leader of any shard.
     Deliver(Delivery),
+    /// From the leader of any shard.
+    CheckDecisions(Vec<Decision>),
 }
 
 #[derive(Serialize, Deserialize)]
@@ -148,11 +155,18 @@ impl Merges {
                 // one lacks the newest items, and would skip them when it fetches attachments or relays.
                 let is_log_extended =
                     |origin| directive.merged.get(origin) > leader.streams.get_log(origin).available.get();
-                if self.shards.list_peer_sites().any(is_log_extended) {
+                // It also lacks the newest decisions.
+                if self.shards.list_peer_sites().any(is_log_extended) || !directive.audits.requested.is_empty() {
                     let result = leader.confirm_leadership().await;
                     probe!("store.deposed_leader_polled" if result.is_err());
                     result?;
                 }
+                let send_decisions = async |shard, decisions| {
+                    self.call_shard(shard, CoordinatorRequest::CheckDecisions(decisions), AUDIT_CALL_TIMEOUT)
+                        .await
+                        .map(drop)
+                };
+                leader.run_audits(&directive.audits.requested, send_decisions).await?;
                 let commits = self.shards.check_rollback(&leader, &directive).await?;
                 let get_order = |directive: &Directive| (directive.epoch.0, directive.poll_number);
                 let is_newest = get_order(&directive) > get_order(&leader.streams.directive.borrow());
@@ -167,6 +181,10 @@ impl Merges {
             CoordinatorRequest::GetStepIdleTime(id) => CoordinatorReply::StepIdleTime(leader.get_step_idle_time(id)),
             CoordinatorRequest::Plan(interval) => {
                 self.start_planning(&leader, interval);
+                CoordinatorReply::Accepted
+            }
+            CoordinatorRequest::CheckDecisions(decisions) => {
+                self.shards.check_decisions(&leader, &decisions).await?;
                 CoordinatorReply::Accepted
             }
             CoordinatorRequest::Deliver(delivery) => {
@@ -208,7 +226,9 @@ impl Merges {
                 streams.get_log(origin).changed.notify_waiters();
             }
         }
+        // An audit accepts the absence of a trimmed decision.
         if directive.should_trim
+            && leader.rollback_check.is_intact()
             && let Some(trim) =
                 self.shards.get_replica(leader.shard).borrow().create_trim(&directive.stable, directive.site_watermark)
         {
@@ -231,9 +251,10 @@ impl Merges {
         };
         if matches!(report.commits, CommitReport::RolledBack) {
             report.restored_sites.push(self.shards.site);
+            return report;
         }
         if !leader.rollback_check.is_intact() {
-            return report;
+            return ShardReport { pending_audit: Some(leader.get_audit()), ..report };
         }
         for origin in self.shards.list_peer_sites() {
             let log = leader.streams.get_log(origin);

@@ -1,5 +1,7 @@
 //! The entries of a shard's Raft log.
 
+use std::ops::Range;
+
 use bytes::Bytes;
 use pandofs_transport::{ShardId, SiteId};
 use serde::{Deserialize, Serialize};
@@ -90,6 +92,8 @@ pub(crate) enum Command {
         part_index: u32,
         locks: Bytes,
     },
+    /// Ranges of timestamps in which the shard has no commit. Raises the ceiling to the end of the last, so that it never will.
+    StoreGaps(Vec<Range<u64>>),
 }
 
 #[cfg(test)]

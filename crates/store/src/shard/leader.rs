@@ -5,7 +5,7 @@
 //! its joining. The watermark also stays below a committed ceiling, above which the next leader starts.
 
 use std::cell::{Cell, RefCell};
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::future::Future;
 use std::ops::Range;
 use std::rc::Rc;
@@ -17,7 +17,7 @@ use futures_util::future::{AbortHandle, abortable};
 use pandofs_consensus::{Consensus, MAX_COMMAND_BYTES};
 use pandofs_runtime::codec::encode;
 use pandofs_runtime::{HybridClock, SharedRuntime, probe};
-use pandofs_storage::Table;
+use pandofs_storage::{KeyRange, Table};
 use pandofs_transport::ShardId;
 use tokio::sync::{Notify, oneshot};
 
@@ -28,6 +28,7 @@ use crate::merge::plan::NextPlan;
 use crate::read::lease::Leases;
 use crate::read::snapshot::OpenSnapshots;
 use crate::replication::stream::Streams;
+use crate::shard::audit::Audit;
 use crate::shard::command::{Command, TransactionId};
 use crate::shard::replica::Replica;
 use crate::shard::rollback::RollbackCheck;
@@ -69,6 +70,8 @@ pub(crate) struct Leader {
     pub clock: Rc<HybridClock>,
     consensus: Rc<Consensus>,
     pub rollback_check: RollbackCheck,
+    /// The decisions that remain to be sent for each audit.
+    pub audit_ranges: RefCell<BTreeMap<Audit, KeyRange>>,
     is_stopped: Cell<bool>,
     /// The proposals that are not yet applied, in log order.
     proposals: RefCell<VecDeque<Proposal>>,
@@ -104,6 +107,7 @@ impl Leader {
             clock,
             consensus: shards.consensus.clone(),
             rollback_check: RollbackCheck::new(replica),
+            audit_ranges: RefCell::default(),
             is_stopped: Cell::new(false),
             proposals: RefCell::default(),
             deferred: RefCell::default(),
@@ -216,6 +220,7 @@ impl Leader {
             return Err(StoreError::InvalidRequest);
         }
         self.consensus.propose(self.shard, entry)?;
+        self.rollback_check.observe_proposal(&command);
         self.proposals.borrow_mut().push_back((command, sender));
         Ok(())
     }
@@ -248,6 +253,7 @@ impl Leader {
             | Command::SetLeaseCeiling(_)
             | Command::Import(_)
             | Command::StoreCommits(_)
+            | Command::StoreGaps(_)
             | Command::Stage { .. }
             | Command::StageLocks { .. }
             | Command::DeleteSessions(_)
@@ -429,7 +435,8 @@ mod tests {
             let replica = store.shards.get_replica(shard);
             replica.borrow_mut().state.ceiling = router.clock.generate_timestamp() + CEILING_MARGIN;
             let leader = Leader::new(&store.shards, &replica.borrow(), 1);
-            let directive = Directive { commits: Some(Default::default()), ..Directive::default() };
+            let mut directive = Directive { commits: Some(Default::default()), ..Directive::default() };
+            directive.audits.finished.push(leader.get_audit());
             store.shards.check_rollback(&leader, &directive).await.unwrap();
             leader.join(TransactionId { process: 1, sequence: 1 }, None).unwrap();
             let commit_timestamp = router.clock.generate_timestamp();

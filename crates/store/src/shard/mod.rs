@@ -1,5 +1,6 @@
 //! The replicas of one event loop, and the leaders among them. Every other part of the store builds on these.
 
+pub(crate) mod audit;
 pub(crate) mod command;
 pub(crate) mod leader;
 pub(crate) mod replica;

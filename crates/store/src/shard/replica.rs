@@ -14,10 +14,11 @@ use serde::Serialize;
 use crate::replication::log::{decode_items, find_recent_row};
 use crate::shard::command::{Command, Effects, Intent, TransactionId};
 use crate::shard::rows::{
-    COMMIT_RECORD_KEY, INTENT_PREFIX, MARKS_KEY, Marks, STAGED_PREFIX, STATE_KEY, Series, ShardState, Volume,
+    COMMIT_RECORD_KEY, GAPS_KEY, INTENT_PREFIX, MARKS_KEY, Marks, STAGED_PREFIX, STATE_KEY, Series, ShardState, Volume,
     decode_stored, encode_intent_key, encode_staged_key, get_volume_interval, load_or_default,
 };
 use crate::transaction::body::scan_prefix;
+use crate::transaction::participant::ParticipantReply;
 use crate::transaction::session::delete_sessions;
 use crate::{Application, SupersededAttachment, VersionVector, Write, WriteBatch};
 
@@ -182,6 +183,10 @@ impl Replica {
             }
             Command::DeleteSessions(sessions) => return delete_sessions(&self.table, &sessions),
             Command::StoreCommits(record) => self.table.put(COMMIT_RECORD_KEY, encode(&record)),
+            Command::StoreGaps(gaps) => {
+                self.state.ceiling = gaps.iter().map(|gap| gap.end).fold(self.state.ceiling, u64::max);
+                self.table.put(GAPS_KEY, encode(&gaps));
+            }
             Command::Trim { logs, decisions } => self.trim_rows(&logs, decisions),
         }
         self.table.put(STATE_KEY, encode(&self.state));
@@ -198,12 +203,28 @@ impl Replica {
         self.table.get(&Series::Decisions.encode_key(timestamp, Some(id))).is_some()
     }
 
+    /// What this replica knows about the transaction `id` of several shards.
+    pub fn get_outcome(&self, id: TransactionId, timestamp: u64) -> ParticipantReply {
+        if self.has_committed(id, timestamp) {
+            ParticipantReply::Committed
+        } else if self.intents.contains_key(&id) {
+            ParticipantReply::Prepared
+        } else if timestamp < self.state.trimmed_decisions {
+            ParticipantReply::Trimmed
+        } else {
+            ParticipantReply::Absent
+        }
+    }
+
     /// Applies the effects of a prepared transaction, unless they were applied already. The intent remains.
     pub fn commit_intent(&mut self, application: &dyn Application, id: TransactionId, observer: CommitObserver) {
         let Some(timestamp) = self.intents.get(&id).map(|intent| intent.proposal.timestamp) else { return };
         if self.committed_intents.insert(id) {
-            self.table.insert(Series::Decisions.encode_key(timestamp, Some(id)), []);
-            let effects = std::mem::take(&mut self.intents.get_mut(&id).expect("the intent exists").effects);
+            let intent = self.intents.get_mut(&id).expect("the intent exists");
+            self.buffer.clear();
+            encode_into(&intent.proposal.shards, &mut self.buffer);
+            self.table.insert(Series::Decisions.encode_key(timestamp, Some(id)), &self.buffer);
+            let effects = std::mem::take(&mut intent.effects);
             self.apply_effects(application, id, timestamp, effects, observer);
         }
     }

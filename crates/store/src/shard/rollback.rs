@@ -3,18 +3,24 @@
 //!
 //! The polls spread each shard's greatest commit timestamp, and every shard stores them all. A leader knows which values
 //! its own shard can have had: those up to the one that it has inherited, and those from the first that it has reported.
+//! Each term also starts by storing the gap before its timestamps, in case it ends before its first poll.
+//!
+//! [`super::audit`] covers the commits that the polls have not yet spread.
 
 use std::cell::Cell;
+use std::ops::Range;
 
 use pandofs_storage::Table;
 use serde::{Deserialize, Serialize};
 
-use super::command::Command;
+use super::command::{Command, Intent, Proposal};
 use super::leader::Leader;
 use super::replica::Replica;
-use super::rows::{COMMIT_RECORD_KEY, decode_stored};
+use super::rows::{COMMIT_RECORD_KEY, GAPS_KEY, load_or_default};
 use crate::merge::poll::Directive;
 use crate::{Shards, StoreError};
+
+const MAX_GAP_COUNT: usize = 256;
 
 /// A commit timestamp of each shard, by its index.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -75,17 +81,50 @@ pub(crate) struct RollbackCheck {
     /// The first reported value above `inherited_commit`.
     first_reported_commit: Cell<u64>,
     is_intact: Cell<bool>,
+    /// Set before the verdict is applied.
+    is_rolled_back: Cell<bool>,
+    /// The end of this term's gap. Unlike the term, a rollback does not repeat it.
+    pub first_timestamp: Cell<u64>,
+    /// The greatest timestamp of a logged transaction.
+    logged_timestamp: Cell<u64>,
+    has_unordered_prepare: Cell<bool>,
+}
+
+fn find_last_commit(replica: &Replica) -> u64 {
+    // An earlier leader can have applied an intent before its outcome was logged.
+    replica.intents.values().map(|intent| intent.proposal.timestamp).fold(replica.marks.committed, u64::max)
 }
 
 impl RollbackCheck {
     pub fn new(replica: &Replica) -> Self {
-        // An earlier leader can have applied an intent before its outcome was logged.
-        let intents = replica.intents.values().map(|intent| intent.proposal.timestamp);
+        let inherited_commit = find_last_commit(replica);
         Self {
-            inherited_commit: intents.fold(replica.marks.committed, u64::max),
+            inherited_commit,
             first_reported_commit: Cell::new(u64::MAX),
             is_intact: Cell::new(false),
+            is_rolled_back: Cell::new(false),
+            first_timestamp: Cell::new(0),
+            logged_timestamp: Cell::new(inherited_commit),
+            has_unordered_prepare: Cell::new(!replica.intents.is_empty()),
         }
+    }
+
+    pub fn observe_proposal(&self, command: &Command) {
+        if let Command::Commit { timestamp, .. }
+        | Command::Prepare(Intent { proposal: Proposal { timestamp, .. }, .. }) = *command
+        {
+            if timestamp > self.logged_timestamp.get() {
+                self.logged_timestamp.set(timestamp);
+            } else if matches!(command, Command::Prepare(_)) {
+                self.has_unordered_prepare.set(true);
+            }
+        }
+    }
+
+    /// Whether a `Prepare` has followed a greater timestamp since the last call. Its loss would not lower the shard's greatest
+    /// commit timestamp, so the caller logs an empty commit.
+    pub fn take_unordered_prepare(&self) -> bool {
+        self.has_unordered_prepare.take()
     }
 
     /// Until this holds, the shard claims no position in any stream beyond what it has stored.
@@ -95,10 +134,48 @@ impl RollbackCheck {
 }
 
 fn load_record(table: &Table) -> CommitRecord {
-    table.get(COMMIT_RECORD_KEY).map(|value| decode_stored(&value)).unwrap_or_default()
+    load_or_default(table, COMMIT_RECORD_KEY)
+}
+
+async fn record_rollback(leader: &Leader) -> Result<(), StoreError> {
+    leader.rollback_check.is_rolled_back.set(true);
+    leader.rollback_check.is_intact.set(false);
+    let stored = load_record(&leader.table);
+    if !stored.is_rolled_back {
+        leader.propose(Command::StoreCommits(CommitRecord { is_rolled_back: true, ..stored })).await?;
+        tracing::error!("{} has lost commits that other shards have seen; other sites refuse this one", leader.shard);
+    }
+    Ok(())
+}
+
+fn load_gaps(table: &Table) -> Vec<Range<u64>> {
+    load_or_default(table, GAPS_KEY)
 }
 
 impl Shards {
+    /// Must precede the first transaction of `leader`.
+    pub(crate) fn store_gap(&self, leader: &Leader, replica: &Replica) {
+        let gap = find_last_commit(replica) + 1..leader.clock.generate_timestamp();
+        leader.rollback_check.first_timestamp.set(gap.end);
+        let checked_commit = load_record(&leader.table).commits.get(leader.shard.to_index());
+        let mut gaps = load_gaps(&leader.table);
+        gaps.retain(|earlier| earlier.end > checked_commit && earlier.end <= gap.start);
+        gaps.push(gap);
+        gaps.drain(..gaps.len().saturating_sub(MAX_GAP_COUNT));
+        drop(leader.propose_lazily(Command::StoreGaps(gaps)));
+    }
+
+    /// `has_lost_entries` sees every entry that was committed before the call, unless the shard has lost it.
+    pub(crate) async fn record_rollback_if(
+        &self,
+        leader: &Leader,
+        has_lost_entries: impl FnOnce(&Replica) -> bool,
+    ) -> Result<(), StoreError> {
+        leader.confirm_leadership().await?;
+        let is_rolled_back = has_lost_entries(&self.get_replica(leader.shard).borrow());
+        if is_rolled_back { record_rollback(leader).await } else { Ok(()) }
+    }
+
     /// Compares the shard of `leader` with the vector of `directive`, and stores that. A site without peers continues with
     /// whatever it has.
     pub(crate) async fn check_rollback(
@@ -110,19 +187,19 @@ impl Shards {
         let Some(commits) = &directive.commits else { return Ok(CommitReport::Stored(stored.commits)) };
         let has_peers = self.list_peer_sites().any(|peer| directive.retirements.get(peer).is_none());
         let lost_commits = check.inherited_commit + 1..check.first_reported_commit.get();
-        let is_rolled_back =
-            has_peers && (stored.is_rolled_back || lost_commits.contains(&commits.get(leader.shard.to_index())));
-        let record =
-            if has_peers { CommitRecord { commits: commits.clone(), is_rolled_back } } else { Default::default() };
-        check.is_intact.set(!is_rolled_back);
-        if is_rolled_back {
-            if !stored.is_rolled_back {
-                // This fails for a deposed leader, which lacks only the commits of its successor.
-                leader.propose(Command::StoreCommits(record)).await?;
-                tracing::error!("{} has lost commits that other shards have seen; the site is refused", leader.shard);
-            }
-            return Ok(CommitReport::RolledBack);
+        let mut gaps = load_gaps(&leader.table).into_iter().chain([lost_commits]);
+        let is_lost = gaps.any(|gap| gap.contains(&commits.get(leader.shard.to_index())));
+        if has_peers && (is_lost || stored.is_rolled_back || check.is_rolled_back.get()) {
+            // This fails for a deposed leader, which lacks only the commits of its successor.
+            return record_rollback(leader).await.map(|()| CommitReport::RolledBack);
         }
+        if !has_peers || directive.audits.finished.contains(&leader.get_audit()) {
+            check.is_intact.set(true);
+        }
+        let record = CommitRecord {
+            commits: if has_peers { commits.clone() } else { Default::default() },
+            is_rolled_back: false,
+        };
         if directive.should_trim && record != stored && (!has_peers || commits.covers(&stored.commits)) {
             drop(leader.propose_lazily(Command::StoreCommits(record)));
         }

@@ -6,13 +6,14 @@
 //! | `F1` | [`Marks`] |
 //! | `F2` origin, timestamp of the last item, transaction | stream items (see `log`) |
 //! | `F3` transaction | the encoded `Command::Prepare` |
-//! | `F4` timestamp, transaction | empty: the transaction was committed |
+//! | `F4` timestamp, transaction | the shards of a committed transaction; empty in format 1 and 2 |
 //! | `F5` timestamp / 2^30 | [`Volume`] |
 //! | `F6` client, slot | the last request's sequence and reply |
 //! | `F7`, on the topology shard | [`MergeState`] |
 //! | `F8` part index | the encoded `Command::Stage` or `Command::StageLocks` |
 //! | `F9` | the commit timestamps of all shards (see `rollback`) |
 //! | `FA` | the session bound (see `session`) |
+//! | `FB` | the gaps between the commits of different terms (see `rollback`) |
 //! | `FD` | the attachment epoch |
 //! | `FE` and any suffix | a site-local row of the application |
 
@@ -43,6 +44,7 @@ pub(crate) const MERGE_STATE_KEY: &[u8] = &[0xF7];
 pub(crate) const STAGED_PREFIX: &[u8] = &[0xF8];
 pub(crate) const COMMIT_RECORD_KEY: &[u8] = &[0xF9];
 pub(crate) const SESSION_BOUND_KEY: &[u8] = &[0xFA];
+pub(crate) const GAPS_KEY: &[u8] = &[0xFB];
 pub(crate) const ATTACHMENT_EPOCH_KEY: &[u8] = &[0xFD];
 
 /// The first byte of the application's rows that describe only this site. An added site does not import them.
@@ -173,6 +175,11 @@ impl Series {
     pub fn decode_timestamp(self, key: &[u8]) -> u64 {
         let start = if matches!(self, Self::Log(_)) { 3 } else { 1 };
         u64::from_be_bytes(key[start..start + 8].try_into().expect("the slice has 8 bytes"))
+    }
+
+    pub fn decode_transaction_id(key: &[u8]) -> TransactionId {
+        let id = u128::from_be_bytes(*key.last_chunk().expect("the key ends with a transaction id"));
+        TransactionId { process: (id >> 64) as u64, sequence: id as u64 }
     }
 
     pub fn decode_log_origin(key: &[u8]) -> SiteId {

@@ -28,8 +28,7 @@ const JOINED_JOB_TIMEOUT: Duration = Duration::from_secs(10);
 const RECOVERY_DELAY: Duration = Duration::from_millis(400);
 
 impl TransactionManager {
-    /// Commits on the shards of `branches`. `Aborted` means that the transaction has no effect, or that it committed so
-    /// long ago that all shards have forgotten it; so a retry must check whether it is still needed.
+    /// Commits on the shards of `branches`. `Aborted` means that the transaction has no effect.
     pub(crate) async fn commit_branches(
         &self,
         id: TransactionId,
@@ -64,18 +63,24 @@ impl TransactionManager {
         }
         let replies = join_all(branches.into_iter().map(prepare)).await;
         if !replies.iter().all(|reply| *reply == Ok(ParticipantReply::Prepared)) {
-            return self.recover_transaction(&proposal).await.map(|()| None);
+            return self.recover_transaction(&proposal, None).await.map(|()| None);
         }
         Ok(Some(proposal))
     }
 
-    async fn recover_transaction(&self, proposal: &Proposal) -> Result<(), StoreError> {
+    /// `participant` is a leader that has found the transaction prepared.
+    async fn recover_transaction(&self, proposal: &Proposal, participant: Option<&Leader>) -> Result<(), StoreError> {
         let Proposal { id, timestamp, .. } = *proposal;
         let ask = |&shard| self.call_participant(shard, ParticipantRequest::GetOutcome { id, timestamp });
         let replies = join_all(proposal.shards.iter().map(ask)).await;
         let count = |expected| replies.iter().filter(|reply| reply.as_ref() == Ok(&expected)).count();
         let is_committed = count(ParticipantReply::Committed) > 0 || count(ParticipantReply::Prepared) == replies.len();
-        if !is_committed && count(ParticipantReply::Absent) == 0 {
+        if count(ParticipantReply::Trimmed) > 0
+            && let Some(leader) = participant
+        {
+            // The watermark of this shard had passed the transaction, which it does only after the `Resolve`.
+            self.shards.record_rollback_if(leader, |replica| replica.intents.contains_key(&id)).await?;
+        } else if !is_committed && count(ParticipantReply::Absent) == 0 {
             return Err(StoreError::OutcomeUnknown);
         }
         probe!("store.recovery_committed" if is_committed);
@@ -97,7 +102,8 @@ impl TransactionManager {
             leader.snapshots.borrow_mut().expire(now);
             self.check_coordinators(&leader, now);
             let stalled = self.collect_stalled(&leader, now);
-            let recoveries: FuturesUnordered<_> = stalled.iter().map(|each| self.recover_transaction(each)).collect();
+            let recoveries: FuturesUnordered<_> =
+                stalled.iter().map(|each| self.recover_transaction(each, Some(&leader))).collect();
             recoveries.count().await;
             // A transaction that joins from now on is not overdue before `RECOVERY_DELAY`.
             let is_idle = leader.transactions.borrow().participants.is_empty();

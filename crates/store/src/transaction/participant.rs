@@ -65,6 +65,8 @@ pub(crate) enum ParticipantReply {
     Committed,
     /// The transaction holds nothing on this shard.
     Absent,
+    /// The transaction has ended on all its shards, and this one has deleted any record of its outcome.
+    Trimmed,
 }
 
 impl TransactionManager {
@@ -133,20 +135,17 @@ impl TransactionManager {
             leader.propose(Command::RaiseCeiling(0)).await?;
             leader.check_active()?;
         }
-        let replica = self.shards.get_replica(leader.shard).borrow();
-        Ok(if replica.has_committed(id, timestamp) {
-            ParticipantReply::Committed
-        } else if replica.intents.contains_key(&id) {
-            ParticipantReply::Prepared
-        } else {
-            ParticipantReply::Absent
-        })
+        Ok(self.shards.get_replica(leader.shard).borrow().get_outcome(id, timestamp))
     }
 
     fn resolve(&self, leader: &Leader, id: TransactionId, is_committed: bool) {
         let mut transactions = leader.transactions.borrow_mut();
         if transactions.get_phase(id) != Some(Phase::Prepared) {
             return transactions.abandon(id);
+        }
+        if leader.rollback_check.take_unordered_prepare() {
+            let (id, timestamp) = (self.generate_id(), leader.clock.generate_timestamp());
+            drop(leader.propose_lazily(Command::Commit { id, timestamp, effects: Effects::default() }));
         }
         leader.record_outcome(id, is_committed);
         if is_committed {

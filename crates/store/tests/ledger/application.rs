@@ -81,7 +81,7 @@ fn add_amount(transaction: &mut Transaction, stream: ShardId, counter: Counter, 
     Ok(())
 }
 
-async fn serve_request(store: &Store, shard: ShardId, request: Request) -> Result<i64, pandofs_store::StoreError> {
+pub async fn serve_request(store: &Store, shard: ShardId, request: Request) -> Result<i64, pandofs_store::StoreError> {
     let (id, client, source, target, other_client) = match request {
         Request::Transfer { id, client, source, target, other_client } => (id, client, source, target, other_client),
         Request::IncrementSlowly { id, counter } => {
@@ -128,6 +128,7 @@ pub struct StepFaults {
     pub work_seconds: Cell<u32>,
     /// Step 0 writes this many bytes of [`PADDING`], and sends as many to the next shard.
     pub output_bytes: Cell<usize>,
+    pub merged_padding_count: Cell<u64>,
 }
 
 pub fn start_ledger(store: Rc<Store>, faults: Rc<StepFaults>) {
@@ -198,7 +199,7 @@ impl JobWorker for Worker {
 
     fn run_step<'a>(&'a mut self, step: &'a mut JobStep) -> LocalBoxFuture<'a, Result<(), JobAborted>> {
         Box::pin(async move {
-            let StepFaults { abort_count, delay, delayed_count, work_seconds, output_bytes } = &*self.faults;
+            let StepFaults { abort_count, delay, delayed_count, work_seconds, output_bytes, .. } = &*self.faults;
             if abort_count.replace(abort_count.get().saturating_sub(1)) > 0 {
                 return Err(JobAborted);
             }
@@ -218,6 +219,7 @@ impl JobWorker for Worker {
             for operations in std::mem::take(&mut self.operations) {
                 if operations.payload == PADDING {
                     self.runtime.sleep(PADDING_MERGE_TIME).await;
+                    self.faults.merged_padding_count.update(|count| count + 1);
                     continue;
                 }
                 let (counter, _): (Counter, i64) = decode(&operations.payload).unwrap();

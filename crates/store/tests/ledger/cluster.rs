@@ -104,6 +104,10 @@ impl Cluster {
         self.processes.borrow()[&node].0.clone()
     }
 
+    pub fn get_store(&self, node: NodeId) -> Rc<Store> {
+        self.processes.borrow()[&node].1.clone()
+    }
+
     pub fn crash_node(&self, node: NodeId) {
         self.get_process(node).kill_with_power_loss(&[&self.storage.borrow()[&node].0]);
     }

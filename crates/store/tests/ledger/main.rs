@@ -4,6 +4,7 @@ mod application;
 mod cluster;
 mod merge_steps;
 mod overload;
+mod partial_commits;
 mod site_failures;
 
 use std::cell::{Cell, RefCell};

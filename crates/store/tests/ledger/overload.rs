@@ -49,13 +49,14 @@ fn sustained_overload_costs_latency_instead_of_lag() {
         let cluster = Cluster::start(simulation, 3);
         let clients = create_clients(&cluster, &SITES, FLOOD);
         run_load(simulation, &clients, 5 * SECOND).await;
-        let count_calls = || clients.iter().map(|client| client.transfer_count.get()).sum::<u64>();
-        let earlier_count = count_calls();
+        let count_merged = || cluster.step_faults.values().map(|faults| faults.merged_padding_count.get()).sum::<u64>();
+        let earlier_count = count_merged();
         let latency = run_load(simulation, &clients, 15 * SECOND).await;
+        let rate_per_stream = (count_merged() - earlier_count) / 15 / (SITES.len() * (SITES.len() - 1)) as u64;
         wait_for_replication(&cluster.administrator, &SITES, &SITES, 4 * SECOND).await.unwrap();
         assert!((NORMAL_LATENCY..SECOND).contains(&latency), "{latency:?}");
-        let rate_per_site = (count_calls() - earlier_count) / 15 / SITES.len() as u64;
-        assert!(rate_per_site > 180, "{rate_per_site} calls/s leave merge capacity unused");
+        // Four shards that take 8 ms for a call merge at most 250 a second from each of two peers.
+        assert!(rate_per_stream > 225, "{rate_per_stream} calls/s leave merge capacity unused");
     });
 }
 

@@ -159,7 +159,8 @@ impl Poller {
         }
         count!("merges.polls");
         count!("merges.poll_us", time: now - started_at);
-        if directive.commits.is_none() {
+        self.directive.borrow_mut().audits.advance(reports.iter().filter_map(|report| report.pending_audit));
+        if directive.commits.is_none() || !self.directive.borrow().audits.is_empty() {
             self.request_poll();
         }
         let commits = combine_reports(directive.commits.clone(), reports.iter().map(|report| &report.commits));

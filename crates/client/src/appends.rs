@@ -30,6 +30,9 @@ struct UnfinishedAppend {
     /// The [write count](crate::ProcessModel::get_write_count) of `thread` during that part.
     write_count: Option<u64>,
     time: Duration,
+    handle_id: u64,
+    /// Whether the system call is known to have further bytes.
+    has_further_part: bool,
 }
 
 #[derive(Default)]
@@ -44,17 +47,27 @@ impl Appends {
         self.unfinished.get().is_some_and(|append| append.thread == thread)
     }
 
-    /// Call when `thread` asks for a commit, which the kernel does for `O_DSYNC` before the system call returns.
-    pub fn finish_append(&self, thread: ThreadId) {
-        self.unfinished.update(|append| append.filter(|append| append.thread != thread));
-    }
-
     fn pause_appends(&self) -> watch::Receiver<()> {
         self.pauses.subscribe()
     }
 }
 
 impl File {
+    /// Call when `caller` asks for a commit, which the kernel does for `O_DSYNC` before the system call returns.
+    pub(crate) fn finish_append(&self, caller: &Client) {
+        let is_own = |append: &UnfinishedAppend| {
+            append.thread == caller.thread && (caller.has_own_thread() || append.handle_id == self.id)
+        };
+        self.state.appends.unfinished.update(|append| append.filter(|append| !is_own(append)));
+    }
+
+    /// Declares that the last append continues, unless its system call fails. No commit then separates the parts.
+    pub fn expect_further_part(&self) {
+        let unfinished = &self.state.appends.unfinished;
+        unfinished
+            .update(|last| last.map(|last| UnfinishedAppend { has_further_part: last.write_count.is_some(), ..last }));
+    }
+
     /// Call after the last part of a cached append, which the cache shows to a running read without a request. Returns whether
     /// another thread is following the file, in which case the append is committed.
     pub async fn commit_for_followers(&self) -> bool {
@@ -93,7 +106,13 @@ impl File {
             }
             self.append_bytes(data, cached_offset).await?;
             let time = client.get_runtime().get_monotonic_time();
-            state.appends.unfinished.set(may_continue.then_some(UnfinishedAppend { thread, write_count, time }));
+            state.appends.unfinished.set(may_continue.then_some(UnfinishedAppend {
+                thread,
+                write_count,
+                time,
+                handle_id: self.id,
+                has_further_part: false,
+            }));
             Ok(())
         })
         .await
@@ -117,35 +136,59 @@ impl Client {
         if has_locked_pages {
             let wait = self.wait_for_appends(Trigger::Edit, std::slice::from_ref(state));
             // A provisional offset is better than a split in the saved file.
-            if self.get_runtime().run_with_timeout(PAGE_READ_TIMEOUT, wait).await.is_err() {
+            if self
+                .get_runtime()
+                .run_with_timeout(PAGE_READ_TIMEOUT, wait)
+                .await
+                .map_or(true, |stalled| stalled.is_some())
+            {
                 return Ok(());
             }
         }
         match Box::pin(self.commit_edits(state, Trigger::Edit)).await {
-            Err(error) if !is_transient(error) => state.check_not_fenced(),
+            Err(error) if !is_transient(error) || state.origins.is_stalled.get() => state.check_not_fenced(),
             result => result,
         }
     }
 
-    /// Completes when no file of `group` is between two parts of an append.
-    pub(crate) async fn wait_for_appends(&self, trigger: Trigger, group: &[Rc<FileState>]) {
+    /// Completes when no file of `group` is between two parts of an append. Returns one whose writer has stalled there.
+    pub(crate) async fn wait_for_appends<'a>(
+        &self,
+        trigger: Trigger,
+        group: &'a [Rc<FileState>],
+    ) -> Option<&'a Rc<FileState>> {
         let (runtime, _pauses) =
             (self.get_runtime(), Vec::from_iter(group.iter().map(|state| state.appends.pause_appends())));
         let start_time = runtime.get_monotonic_time();
-        let is_running = |append: UnfinishedAppend| {
-            let now = runtime.get_monotonic_time();
-            let has_returned = append.thread == self.thread && trigger != Trigger::Timer;
+        let is_overdue = |append: UnfinishedAppend| {
             let timeout = if append.write_count.is_some() { RUNNING_APPEND_TIMEOUT } else { APPEND_TIMEOUT };
-            !has_returned && now < append.time.min(start_time) + timeout
+            runtime.get_monotonic_time() >= append.time.min(start_time) + timeout
+        };
+        let is_running = |append: UnfinishedAppend| {
+            // A commit can run in the background for an earlier call of the thread. An edit can be part of the append itself.
+            let is_callers_commit =
+                trigger == Trigger::Edit || trigger != Trigger::Timer && append.write_count.is_none();
+            let has_returned = append.thread == self.thread && self.has_own_thread() && is_callers_commit;
+            // The parts of an append that keeps advancing exceed the length that stays contiguous.
+            let is_stalled = append.has_further_part && append.time < start_time + RUNNING_APPEND_TIMEOUT / 2;
+            !has_returned && (is_stalled || !is_overdue(append))
         };
         let list_appends = || group.iter().filter_map(|state| Some((state, state.appends.unfinished.get()?)));
         while let Some((state, append)) = list_appends().find(|&(_, append)| is_running(append)) {
             if append.write_count.is_some() && append.write_count != self.get_write_count(append.thread).await {
                 state.appends.unfinished.update(|current| current.filter(|&current| current != append));
+            } else if append.has_further_part && is_overdue(append) && state.appends.unfinished.get() == Some(append) {
+                return Some(state);
             } else {
                 runtime.sleep(APPEND_POLL_INTERVAL).await;
             }
         }
+        None
+    }
+
+    /// For a mount, all threads outside its PID namespace have one id.
+    fn has_own_thread(&self) -> bool {
+        self.thread != ThreadId::UNKNOWN || self.shared.process_model.get().is_none()
     }
 
     async fn get_write_count(&self, thread: ThreadId) -> Option<u64> {

@@ -62,7 +62,7 @@ impl GroupCall {
 
 enum Attempt {
     Saved,
-    /// A node has refused a commit, which is now rebased.
+    /// A node has refused a commit, which is now rebased, or an append is incomplete.
     Refused,
     /// The group is not the one to commit any more.
     Outdated,
@@ -214,7 +214,10 @@ impl Client {
         for (state, unresolved) in &mut members {
             self.send_member_commit(state, unresolved).await?;
         }
-        self.wait_for_appends(barrier.trigger, group).await;
+        if let Some(state) = self.wait_for_appends(barrier.trigger, group).await {
+            state.origins.is_stalled.set(true);
+            return Ok(Attempt::Refused);
+        }
 
         // There is no suspension from here to the first poll of each flush.
         let current = self.select_group(barrier);

@@ -18,7 +18,10 @@ use crate::file_table::Epoch;
 use crate::mapping_claim::HeldClaim;
 use crate::page_cache::{PageCache, WHOLE_FILE};
 use crate::remote_versions::Writer;
-use crate::{AccessMask, Attributes, Capability, ChunkError, Client, Error, FileKind, FileTime, Inode, NamespaceError};
+use crate::{
+    AccessMask, Attributes, Capability, ChunkError, Client, Credentials, Error, FileKind, FileTime, Inode,
+    NamespaceError,
+};
 
 /// Other sites fetch data only once a version refers to it, so a large file is committed while it is written.
 const COMMIT_INTERVAL_BYTES: u64 = 64 << 20;
@@ -421,7 +424,7 @@ impl File {
     /// Saves the edits of all handles. After an error they are kept, and a later call can save them.
     pub async fn sync(&self) -> Result<(), Error> {
         let (caller, state) = (self.get_caller(), &self.state);
-        state.appends.finish_append(caller.thread);
+        self.finish_append(&caller);
         caller.commit_edits(state, Trigger::Call).await.inspect_err(|_| caller.record_reported_failure(state))?;
         // This read waits until the claimant has dropped its pages, to which a store of the old value would go unnoticed.
         if state.pages.is_mapped_elsewhere.take() {
@@ -485,7 +488,7 @@ impl File {
         caller.commit_sibling_edits(state).await?;
         self.refresh_if_outdated().await?;
         let result = async {
-            if state.editor.needs_commit() {
+            if state.editor.needs_commit() && !state.appends.is_unfinished(caller.thread) {
                 caller.commit_edits(state, Trigger::Edit).await?;
             }
             edit().await?;
@@ -516,7 +519,14 @@ impl File {
     }
 
     fn record_edit(&self, caller: &Client) {
-        self.state.writer.borrow_mut().clone_from(&caller.credentials);
+        // The commit must clear the set-id bits if any of its writers may not keep them.
+        let keeps_set_id_bits = |credentials: &Credentials| credentials.has_capability(Capability::Fsetid);
+        if !self.state.is_dirty()
+            || !keeps_set_id_bits(&caller.credentials)
+            || keeps_set_id_bits(&self.state.writer.borrow())
+        {
+            self.state.writer.borrow_mut().clone_from(&caller.credentials);
+        }
         caller.record_thread(caller.thread);
         // A write-back has no thread.
         let writer = if caller.thread == ThreadId::UNKNOWN { self.client.thread } else { caller.thread };

@@ -71,7 +71,7 @@ pub use incomplete_files::{EarlierVersion, IncompleteFile};
 pub use listing::Listing;
 pub use lost_files::{LostFile, RecoveryError, recover_lost_files};
 pub use page_cache::PageCache;
-pub use pandofs_chunks::ChunkError;
+pub use pandofs_chunks::{ChunkError, Snapshot};
 pub use pandofs_protocol::cache::{get_access_key, get_inode_key, get_name_key, get_owner_key};
 pub use pandofs_protocol::{
     AccessMask, AttributeChanges, Attributes, Capabilities, Capability, ChangeToken, ConflictKind, Credentials,

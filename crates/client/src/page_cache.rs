@@ -26,6 +26,9 @@ pub trait PageCache {
     /// client.
     fn start_invalidation(self: Rc<Self>, offset: u64, size: u64);
 
+    /// Precedes the invalidation for a version that is shorter than `content`, which has `size`.
+    fn keep_longer_content(&self, _content: Snapshot, _size: u64) {}
+
     /// Completes with the invalidations that have been started.
     fn wait_for_invalidation(&self) -> LocalBoxFuture<'_, ()>;
 
@@ -228,7 +231,16 @@ impl Client {
     ) -> Result<(), Error> {
         let _guard = state.pages.edit_lock.lock().await;
         let old = state.take_cached_snapshot(&WHOLE_FILE);
-        state.editor.rebase_and_merge(Manifest::decode(content.manifest)?).await?;
+        let (manifest, size) = (Manifest::decode(content.manifest)?, state.editor.get_size());
+        let caches = if manifest.get_size() < state.editor.get_base().get_size() {
+            state.pages.list_caches()
+        } else {
+            Vec::new()
+        };
+        let snapshots =
+            Vec::from_iter(caches.into_iter().map(|cache| (cache, state.editor.take_snapshot(&WHOLE_FILE))));
+        state.editor.rebase_and_merge(manifest).await?;
+        snapshots.into_iter().for_each(|(cache, content)| cache.keep_longer_content(content, size));
         state.set_base(attributes, content.version);
         self.finish_base_change(state, old);
         Ok(())

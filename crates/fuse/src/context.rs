@@ -24,6 +24,7 @@ use crate::polling::Polling;
 use crate::process_files::{MAX_READER_THREAD_COUNT, ProcessFileReader};
 use crate::processes::Processes;
 use crate::revalidation::Denials;
+use crate::size_lookups::SizeLookups;
 use crate::splices::Splices;
 use crate::system_call::SYSTEM_CALL_TIMEOUT;
 
@@ -44,6 +45,7 @@ pub(crate) struct MountState {
     pub denials: Denials,
     pub polling: Polling,
     pub splices: Splices,
+    pub size_lookups: SizeLookups,
     pub system_call_reader: ProcessFileReader,
     pub recent_credentials: RecentCredentials,
     pub nodes: RefCell<NodeTable>,
@@ -66,6 +68,7 @@ impl MountState {
         page_notifications: PageNotifications,
         kernel_cache: Rc<KernelCache>,
         splices: Splices,
+        size_lookups: SizeLookups,
         is_read_only: bool,
     ) -> Rc<Self> {
         let mount = Rc::new(Self {
@@ -83,6 +86,7 @@ impl MountState {
             denials: Denials::default(),
             polling: Polling::default(),
             splices,
+            size_lookups,
             system_call_reader: ProcessFileReader::new(MAX_READER_THREAD_COUNT, SYSTEM_CALL_TIMEOUT),
             recent_credentials: RecentCredentials::default(),
             nodes: RefCell::default(),

@@ -140,11 +140,12 @@ impl FileNodes {
 
     pub fn record_size(&self, id: NodeId, size: u64) {
         self.sent_sizes[id as usize % SIZE_SLOT_COUNT].set((id, size));
+        self.find_open_node(id).inspect(|node| node.record_size(size));
     }
 
-    pub fn has_sent_other_size(&self, id: NodeId, size: u64) -> bool {
+    pub fn find_sent_size(&self, id: NodeId) -> Option<u64> {
         let (last_id, last_size) = self.sent_sizes[id as usize % SIZE_SLOT_COUNT].get();
-        last_id == id && last_size != size
+        (last_id == id).then_some(last_size)
     }
 
     fn list_nodes(&self, inode: Inode) -> impl Iterator<Item = NodeId> + Clone + use<> {

@@ -20,7 +20,7 @@ use crate::errno::Failure;
 use crate::nodes::NodeId;
 use crate::open_node::OpenNode;
 use crate::reply::Registration;
-use crate::system_call::SystemCall;
+use crate::system_call::{AppendParts, SystemCall};
 
 /// Divides the size of any page.
 const PAGE_BYTES: u64 = 4096;
@@ -45,13 +45,12 @@ pub(crate) struct OpenFile {
     pub is_mappable: bool,
     /// The thread that has last closed a descriptor of the handle.
     pub closer: Cell<Option<ThreadId>>,
-    /// The edit number at the last `close` by a killed process.
+    /// The edit number at the last `close` that has failed, or whose process was killed.
     killed_edit_number: Cell<Option<u64>>,
     /// Whether a create has returned the handle, and the kernel has yet to ask for the attributes in that system call. It
     /// always does, because those of an open file have no timeout.
     pub awaits_permission_check: Cell<bool>,
-    /// The end of the last write that was no append. One that continues it is taken to be none either.
-    write_end: Cell<Option<u64>>,
+    append_parts: AppendParts,
     /// The version at the open, if the handle reads it through the page cache and no handle was writing.
     page_version: Option<VersionId>,
 }
@@ -94,7 +93,8 @@ impl Context {
         let file = self.attach_file(file, node.0, flags).await;
         if options.truncate {
             file.set_size(0).await?;
-        } else if self.mount.file_nodes.has_sent_other_size(node.0, file.get_size()) {
+            file.node.reset_size(0);
+        } else if self.mount.file_nodes.find_sent_size(node.0).is_some_and(|size| size != file.get_size()) {
             file.node.clone().start_invalidation(file.get_size(), file.get_size());
         }
         file.node.wait_for_invalidation().await;
@@ -124,7 +124,7 @@ impl Context {
             closer: Cell::new(None),
             killed_edit_number: Cell::new(None),
             awaits_permission_check: Cell::new(false),
-            write_end: Cell::new((flags.0 & (libc::O_TRUNC | libc::O_EXCL) != 0).then_some(0)),
+            append_parts: AppendParts::default(),
             page_version,
         });
         file.node.add_handle(&file);
@@ -166,6 +166,13 @@ impl Context {
                 }
             })?;
         file.node.has_pages.set(true);
+        // The kernel would pad a shorter version to its old size. An invalidation follows.
+        let longer = file.node.longer_content.borrow().clone().filter(|_| fills_cache);
+        if let Some((content, size)) = longer.as_deref().filter(|(_, size)| offset < *size)
+            && let Ok(data) = content.read_padded(&(offset..range.end.min(*size))).await
+        {
+            return Ok(data.into());
+        }
         Ok(data)
     }
 
@@ -201,44 +208,69 @@ impl Context {
             return Ok(file.write_back_pages(offset, data).await.map(|()| length as u32)?);
         }
         node.record_size_request(self.thread_id);
-        let read_call = || SystemCall::read(&self.mount, self.thread_id);
-        let may_append = offset >= file.get_size() && file.write_end.get() != Some(offset);
-        if flags.0 & libc::O_APPEND == 0
-            && !(may_append && read_call().await.is_some_and(|call| call.has_append_flag()))
-        {
-            file.write_end.set(Some(end));
-            self.use_file(&file).write_at(offset, &data).await?;
+        node.longer_content.take();
+        let call = SystemCall::read(&self.mount, self.thread_id).await;
+        let mut has_further_part = false;
+        if call.and_then(|call| call.get_append_flag()).unwrap_or(flags.0 & libc::O_APPEND != 0) {
+            has_further_part = self.append_part(&file, offset, &data, flags, call).await?;
         } else {
-            // The kernel also ends a request after a partial page that it has not cached.
-            let ends_at_page = !file.is_direct && !offset.is_multiple_of(PAGE_BYTES) && end.is_multiple_of(PAGE_BYTES);
-            let min_length = if file.is_direct || flags.0 & libc::O_DIRECT != 0 {
-                MIN_FULL_DIRECT_WRITE_BYTES
-            } else {
-                MIN_FULL_WRITE_BYTES
-            };
-            let mut may_continue = ends_at_page || length >= min_length;
-            // A reader cannot commit an unfinished append.
-            if may_continue
-                && file.is_direct
-                && node.find_handle(|other| other.is_readable() && !other.is_direct).is_some()
-            {
-                may_continue =
-                    !read_call().await.is_some_and(|call| call.ends_with_request(length, MIN_FULL_WRITE_BYTES));
-            }
-            self.use_file(&file).append_through_cache(&data, may_continue, (!file.is_direct).then_some(offset)).await?;
-            if !file.is_direct && self.use_file(&file).commit_for_followers().await {
-                let _ =
-                    self.client.get_runtime().run_with_timeout(LOCKED_PAGE_TIMEOUT, node.wait_for_invalidation()).await;
-            }
+            self.use_file(&file).write_at(offset, &data).await?;
         }
         node.has_pages.set(true);
         if file.is_direct {
             node.wait_for_invalidation().await;
-            if flags.0 & libc::O_DSYNC != 0 {
+            if flags.0 & libc::O_DSYNC != 0 && has_further_part {
+                // This commit waits for the last part, or for the end of a system call that the kernel cuts short.
+                let file = file.clone();
+                self.client.get_runtime().spawn(async move {
+                    file.set_thread(ThreadId::UNKNOWN);
+                    let _ = file.commit_edits().await;
+                });
+            } else if flags.0 & libc::O_DSYNC != 0 {
                 self.use_file(&file).sync().await?;
             }
         }
+        node.record_size(end);
+        // The kernel has appended at the end of a longer version.
+        if end > file.get_size() {
+            node.clone().start_invalidation(0, file.get_size());
+        }
         Ok(length as u32)
+    }
+
+    /// `offset` is where the kernel has put `data`. Returns whether `call` is known to have further bytes.
+    async fn append_part(
+        &self,
+        file: &OpenFile,
+        offset: u64,
+        data: &[u8],
+        flags: OpenFlags,
+        call: Option<SystemCall>,
+    ) -> Result<bool, Failure> {
+        let (length, end) = (data.len() as u64, offset.saturating_add(data.len() as u64));
+        let is_direct = file.is_direct || flags.0 & libc::O_DIRECT != 0;
+        // The kernel also ends a request after a partial page that it has not cached.
+        let ends_at_page = !file.is_direct && !offset.is_multiple_of(PAGE_BYTES) && end.is_multiple_of(PAGE_BYTES);
+        let has_many_buffers = is_direct && call.is_none_or(|call| call.may_have_many_buffers());
+        let min_length = if has_many_buffers { MIN_FULL_DIRECT_WRITE_BYTES } else { MIN_FULL_WRITE_BYTES };
+        let may_be_full = ends_at_page || length >= min_length;
+        let call = call.filter(|_| may_be_full || !is_direct);
+        let remaining =
+            file.append_parts.record_part(&self.mount, self.thread_id, call, offset..end, may_be_full).await;
+        let cached_offset = (!file.is_direct).then_some(offset);
+        self.use_file(file).append_through_cache(data, remaining != Some(0), cached_offset).await?;
+        let has_further_part = remaining.is_some_and(|remaining| remaining > 0);
+        if has_further_part {
+            file.expect_further_part();
+        }
+        if !file.is_direct && self.use_file(file).commit_for_followers().await {
+            let _ = self
+                .client
+                .get_runtime()
+                .run_with_timeout(LOCKED_PAGE_TIMEOUT, file.node.wait_for_invalidation())
+                .await;
+        }
+        Ok(has_further_part)
     }
 
     /// A commit can move the file to the version of another mount.
@@ -266,6 +298,7 @@ impl Context {
         }
         if !mode.contains(FallocateFlags::FALLOC_FL_KEEP_SIZE) {
             self.use_file(&file).extend_size(end).await?;
+            file.node.record_size(end);
         }
         if file.is_direct {
             file.node.wait_for_invalidation().await;
@@ -278,8 +311,13 @@ impl Context {
         let file = self.mount.files.get(handle)?;
         file.closer.set(Some(ThreadId(self.thread_id)));
         let released = self.use_file(&file).release_owner(owner).await;
+        let edit_number = file.get_edit_number();
         // A read-only handle neither waits for the edits of other handles nor reports their errors.
         let saved = if file.is_writable() { self.use_file(&file).sync().await } else { Ok(()) };
+        // The release would otherwise commit the edits over what others save after this call.
+        if saved.is_err() {
+            file.killed_edit_number.update(|number| number.max(Some(edit_number)));
+        }
         Ok(released.and(saved)?)
     }
 

@@ -37,6 +37,7 @@ mod processes;
 mod read_ahead;
 mod reply;
 mod revalidation;
+mod size_lookups;
 mod splices;
 mod system_call;
 mod timeouts;

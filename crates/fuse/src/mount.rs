@@ -19,6 +19,7 @@ use crate::kernel_cache::KernelCache;
 use crate::notifications::Notifications;
 use crate::page_notifications::PageNotifications;
 use crate::read_ahead::raise_read_ahead;
+use crate::size_lookups::SizeLookups;
 use crate::splices::Splices;
 use crate::walker::Walker;
 
@@ -55,6 +56,9 @@ pub async fn serve_mount(
     let (mut terminate, mut interrupt) = (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
     let walker = Walker::start(std::path::absolute(mountpoint)?)
         .inspect_err(|error| tracing::warn!("`getcwd` will not follow the moves of other mounts: {error}"));
+    let size_walker = Walker::start(std::path::absolute(mountpoint)?)
+        .inspect_err(|error| tracing::warn!("`SEEK_END` can miss the truncations of other mounts: {error}"));
+    let size_lookups = SizeLookups::new(size_walker.ok(), client.get_runtime().generate_random());
     // The kernel bounds the queue: it has one request per blocked thread, and a limited number in the background.
     let (job_sender, mut job_receiver) = mpsc::unbounded_channel::<Job>();
     let mut session = Session::new(Adapter::new(job_sender), mountpoint, &create_config(&client, flags))?;
@@ -67,8 +71,14 @@ pub async fn serve_mount(
         client.enable_cache(LeasePolicy::WhenBusy, Box::new(move |key| kernel_cache.recall_key(key)));
     }
     let page_notifications = PageNotifications::new(session.notifier(), session.as_fd().try_clone_to_owned()?);
-    let state =
-        MountState::new(client, page_notifications, kernel_cache, Splices::new(walker.ok()), flags.is_read_only);
+    let state = MountState::new(
+        client,
+        page_notifications,
+        kernel_cache,
+        Splices::new(walker.ok()),
+        size_lookups,
+        flags.is_read_only,
+    );
 
     let (result_sender, mut session_result) = oneshot::channel();
     std::thread::Builder::new().name("fuse".into()).spawn(move || result_sender.send(session.run()))?;

@@ -1,16 +1,16 @@
 //! A kernel inode that has open handles, and the upkeep of its pages.
 //!
 //! A reply that shows a new version is sent only after the pages of the old one are gone. An invalidation makes the kernel
-//! ignore the attributes in replies to earlier requests, so it also tells the kernel a larger size. The kernel learns of a
-//! smaller one from the next short read. Before Linux 5.16 that can fail, so there a reply with a smaller size precedes the
-//! invalidation, and makes the kernel drop the pages itself, if no other request can overtake it. See `journal/page-coherence.md`.
+//! ignore the attributes in replies to earlier requests, so it also tells the kernel a larger size. A smaller one needs
+//! a [lookup](crate::size_lookups), or else the next short read. Before Linux 5.16 that can fail, so there a reply with a smaller size
+//! precedes the invalidation, and makes the kernel drop the pages itself, if no other request can overtake it. See `journal/page-coherence.md`.
 
 use std::cell::{Cell, RefCell};
 use std::rc::{Rc, Weak};
 use std::sync::Arc;
 use std::time::Duration;
 
-use pandofs_client::{Error, Inode, PageCache};
+use pandofs_client::{Error, Inode, PageCache, Snapshot};
 use pandofs_runtime::LocalBoxFuture;
 use tokio::sync::{RwLock, watch};
 
@@ -52,6 +52,10 @@ pub(crate) struct OpenNode {
     /// The offset of the invalidation that has not started yet.
     queued_invalidation: Cell<Option<u64>>,
     target_size: Arc<TargetSize>,
+    /// The largest size that the kernel can have.
+    max_size: Cell<u64>,
+    /// The content and the size from before another mount shortened the file, until the kernel has the new size.
+    pub longer_content: RefCell<Option<Rc<(Snapshot, u64)>>>,
     /// The time until which it leaves the pages to the kernel.
     deferred_until: Cell<Option<Duration>>,
     size_requests: Cell<SizeRequests>,
@@ -73,6 +77,8 @@ impl OpenNode {
     pub fn new(mount: Rc<MountState>, id: NodeId) -> Rc<Self> {
         Rc::new(Self {
             id,
+            max_size: Cell::new(mount.file_nodes.find_sent_size(id).unwrap_or(0)),
+            longer_content: RefCell::default(),
             mount,
             handles: RefCell::default(),
             queued_invalidation: Cell::new(None),
@@ -132,6 +138,16 @@ impl OpenNode {
         output
     }
 
+    /// Call before a reply that can raise the kernel's size to `size`.
+    pub fn record_size(&self, size: u64) {
+        self.max_size.update(|max_size| max_size.max(size));
+    }
+
+    /// Call before a reply after which the kernel sets its size to `size` by itself.
+    pub fn reset_size(&self, size: u64) {
+        self.max_size.set(size);
+    }
+
     pub fn record_size_request(&self, thread: u32) {
         let (requests, now) = (self.size_requests.get(), self.mount.client.get_runtime().get_monotonic_time());
         let other_time = if thread == requests.last_thread { requests.other_time } else { requests.last_time };
@@ -143,6 +159,19 @@ impl OpenNode {
     pub async fn finish_truncation(&self, size: u64) {
         let runtime = self.mount.client.get_runtime();
         let _ = runtime.run_with_timeout(SIZE_NOTIFICATION_TIMEOUT, self.target_size.limit_size(size)).await;
+        self.reset_size(size);
+    }
+
+    async fn lower_size(self: &Rc<Self>) {
+        let (size, max_size) = (self.find_handle(|_| true).map(|file| file.get_size()), self.max_size.get());
+        // The reply to a running truncation has the size.
+        if let Some(size) = size.filter(|&size| size < max_size && self.truncation_lock.try_write().is_ok()) {
+            self.reset_size(size);
+            if !self.mount.send_size(self).await {
+                self.record_size(max_size);
+            }
+        }
+        self.longer_content.take();
     }
 
     async fn send_invalidations(self: Rc<Self>) {
@@ -154,6 +183,7 @@ impl OpenNode {
         while let Some(offset) = self.queued_invalidation.take() {
             let (count, id, notifications) =
                 (self.requested_count.get(), self.id, self.mount.page_notifications.clone());
+            self.lower_size().await;
             self.has_pages.update(|has_pages| has_pages && offset > 0);
             let size = self.target_size.clone();
             let notify = move || notifications.invalidate_pages(id, offset, &size);
@@ -170,6 +200,13 @@ impl OpenNode {
 impl PageCache for OpenNode {
     fn change_inode(&self, inode: Inode) {
         self.mount.file_nodes.bind_node(self.id, inode);
+    }
+
+    fn keep_longer_content(&self, content: Snapshot, size: u64) {
+        // A write-back would save these bytes.
+        if self.find_handle(|file| file.is_mappable).is_none() && !self.is_being_invalidated() {
+            self.longer_content.replace(Some(Rc::new((content, size))));
+        }
     }
 
     fn start_invalidation(self: Rc<Self>, offset: u64, size: u64) {

@@ -28,11 +28,20 @@ impl ProcessFileReader {
         path: PathBuf,
         parse: fn(&str) -> T,
     ) -> Option<T> {
+        self.run_read(runtime, move || std::fs::read(path).map(|bytes| parse(&String::from_utf8_lossy(&bytes)))).await
+    }
+
+    /// Like [`Self::parse_file`], for any other read.
+    pub async fn run_read<T: Send + 'static>(
+        &self,
+        runtime: &SharedRuntime,
+        read: impl FnOnce() -> std::io::Result<T> + Send + 'static,
+    ) -> Option<T> {
         let read = async {
             let permit = self.permits.clone().acquire_owned().await;
             let read_file = move || {
                 let _permit = permit;
-                std::fs::read(path).map(|bytes| parse(&String::from_utf8_lossy(&bytes)))
+                read()
             };
             runtime.run_blocking(read_file).await
         };

@@ -1,5 +1,8 @@
 //! What FUSE does not tell about a write, from the system call of its thread.
 
+use std::cell::Cell;
+use std::ops::Range;
+use std::os::unix::fs::FileExt;
 use std::time::Duration;
 
 use crate::context::MountState;
@@ -11,6 +14,7 @@ const POLL_INTERVAL: Duration = Duration::from_millis(1);
 /// So few buffers fill no request unless they are long.
 const FEW_BUFFER_COUNT: u64 = 64;
 
+#[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) struct SystemCall {
     number: libc::c_long,
     arguments: [u64; 6],
@@ -21,7 +25,7 @@ impl SystemCall {
     pub async fn read(mount: &MountState, thread_id: u32) -> Option<Self> {
         let runtime = mount.client.get_runtime();
         for _ in 0..MAX_ATTEMPT_COUNT {
-            let path = format!("/proc/{thread_id}/syscall").into();
+            let path = (thread_id != 0).then(|| format!("/proc/{thread_id}/syscall"))?.into();
             let text = mount.system_call_reader.parse_file(runtime, path, str::to_owned).await?;
             if !text.starts_with("running") {
                 return Self::parse(&text);
@@ -34,23 +38,81 @@ impl SystemCall {
     fn parse(text: &str) -> Option<Self> {
         let mut fields = text.split_ascii_whitespace();
         let number = fields.next()?.parse().ok()?;
+        // A worker of io_uring has no program counter, and the other registers of the thread that started it.
+        fields.next_back().filter(|&program_counter| program_counter != "0x0")?;
         let arguments = fields.take(6).map(|field| u64::from_str_radix(field.trim_start_matches("0x"), 16).ok());
         Some(Self { number, arguments: arguments.collect::<Option<Vec<_>>>()?.try_into().ok()? })
     }
 
-    /// `RWF_APPEND`, which FUSE passes like a `pwrite` at the kernel's size.
-    pub fn has_append_flag(&self) -> bool {
-        self.number == libc::SYS_pwritev2 && self.arguments[5] & libc::RWF_APPEND as u64 != 0
+    /// `true` for `RWF_APPEND`, and `false` for `RWF_NOAPPEND`. FUSE passes only the flags of the handle.
+    pub fn get_append_flag(&self) -> Option<bool> {
+        let flags = if self.number == libc::SYS_pwritev2 { self.arguments[5] as libc::c_int } else { 0 };
+        (flags & (libc::RWF_APPEND | libc::RWF_NOAPPEND) != 0).then_some(flags & libc::RWF_APPEND != 0)
     }
 
-    /// Whether a direct request of `length` bytes is known to be the last of this call. One of `min_full_length` can be full.
-    pub fn ends_with_request(&self, length: u64, min_full_length: u64) -> bool {
-        match self.number {
-            libc::SYS_write | libc::SYS_pwrite64 => self.arguments[2] == length || length < min_full_length,
-            libc::SYS_writev | libc::SYS_pwritev | libc::SYS_pwritev2 => {
-                self.arguments[2] <= FEW_BUFFER_COUNT && length < min_full_length
-            }
-            _ => false,
+    fn is_plain_write(&self) -> bool {
+        matches!(self.number, libc::SYS_write | libc::SYS_pwrite64)
+    }
+
+    fn is_vectored_write(&self) -> bool {
+        matches!(self.number, libc::SYS_writev | libc::SYS_pwritev | libc::SYS_pwritev2)
+    }
+
+    pub fn may_have_many_buffers(&self) -> bool {
+        !(self.is_plain_write() || self.is_vectored_write() && self.arguments[2] <= FEW_BUFFER_COUNT)
+    }
+
+    /// The number of bytes that the call writes.
+    async fn read_length(&self, mount: &MountState, thread_id: u32) -> Option<u64> {
+        let [_, address, count, ..] = self.arguments;
+        if !self.is_vectored_write() {
+            return self.is_plain_write().then_some(count);
         }
+        let read_vectors = move || {
+            let mut bytes = vec![0; count.min(libc::UIO_MAXIOV as u64) as usize * size_of::<libc::iovec>()];
+            std::fs::File::open(format!("/proc/{thread_id}/mem"))?.read_exact_at(&mut bytes, address).map(|()| bytes)
+        };
+        let bytes = mount.system_call_reader.run_read(mount.client.get_runtime(), read_vectors).await?;
+        // Each vector is an address and a length.
+        let mut lengths = bytes.as_chunks().0.iter().skip(1).step_by(2).map(|&word| usize::from_ne_bytes(word) as u64);
+        lengths.try_fold(0, u64::checked_add)
+    }
+}
+
+#[derive(Clone, Copy)]
+struct AppendPart {
+    thread_id: u32,
+    call: Option<SystemCall>,
+    end: u64,
+    remaining: Option<u64>,
+}
+
+/// The last request of a handle, if its append may continue. The kernel's lock of the file keeps other calls from overtaking it.
+#[derive(Default)]
+pub(crate) struct AppendParts(Cell<Option<AppendPart>>);
+
+impl AppendParts {
+    /// Returns how many bytes of `call` follow `range`, if that is known. If `call` does not tell, none do unless `may_be_full`.
+    pub async fn record_part(
+        &self,
+        mount: &MountState,
+        thread_id: u32,
+        call: Option<SystemCall>,
+        range: Range<u64>,
+        may_be_full: bool,
+    ) -> Option<u64> {
+        let is_same_call = |part: &AppendPart| {
+            (part.thread_id, part.end) == (thread_id, range.start)
+                && part.call.zip(call).is_none_or(|(last, call)| last == call)
+        };
+        let length = match (self.0.take().filter(is_same_call), call) {
+            (_, None) => None,
+            (Some(part), _) => part.remaining,
+            (None, Some(call)) => call.read_length(mount, thread_id).await,
+        };
+        let remaining =
+            length.and_then(|length| length.checked_sub(range.end - range.start)).or((!may_be_full).then_some(0));
+        self.0.set((remaining != Some(0)).then_some(AppendPart { thread_id, call, end: range.end, remaining }));
+        remaining
     }
 }

@@ -1,4 +1,4 @@
-//! A thread that looks paths up on the mount itself: see [`crate::splices`].
+//! A thread that looks paths up on the mount itself: see [`crate::splices`] and [`crate::size_lookups`].
 //!
 //! A thread that waits for a request cannot be killed. So this one has a descriptor table of its own, and the end of the
 //! other threads closes the FUSE device, which ends that wait. It can therefore wake no event loop, and is polled.

@@ -290,3 +290,23 @@ fn neither_a_stalled_writer_nor_a_set_id_bit_separates_the_parts_of_an_append() 
         });
     }
 }
+
+/// The commit is that of an earlier call of the writer, or of another thread without an id.
+#[test]
+fn a_commit_with_the_thread_id_of_a_running_append_waits_for_it() {
+    for thread in [WRITER, ThreadId::UNKNOWN] {
+        run_test(8, async |fixture| {
+            let (client, other) = (fixture.create_client(AUSTIN).with_thread(thread), fixture.create_client(AUSTIN));
+            client.set_process_model(Box::new(OneChild));
+            client.write_file(b"log", b"").await.unwrap();
+            let file = open_path(&client, "log", OpenOptions::WRITE).await;
+            file.append_part(b"(", true).await.unwrap();
+            let append_last_part = async {
+                fixture.sleep(Duration::from_millis(50)).await;
+                file.append_part(b")", false).await.unwrap();
+            };
+            join(client.sync_earlier_edits(), append_last_part).await.0.unwrap();
+            assert_eq!(other.read_file(b"log").await.unwrap(), "()");
+        });
+    }
+}

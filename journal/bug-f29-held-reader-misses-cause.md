@@ -9,4 +9,4 @@ Found by a model tester.
   `SEEK_HOLE`. The kernel sends nothing before an access to a mapping, `splice` or `sendfile`, which stay close-to-open.
 - **Cost.** One request to the mount for each `read`, which needs a node unless the mount has a lease. So cached pages fail
   in an outage, and the kernel drops a file's pages after each write to it.
-- **Test.** `tests/cases/held_reader_misses_cause.py`.
+- **Test.** `tests/cases/held_reader_misses_cause.py`. `mapping_misses_cause.py` shows the open part, and fails.

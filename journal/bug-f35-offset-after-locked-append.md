@@ -4,7 +4,8 @@ Found by a model tester.
 
 - **Symptom.** Two mounts that appended in turn under a lock got the offsets 10, 10, 20, 20.
 - **Cause.** The kernel was told no new size if the file had no readable handle.
-- **Fix.** It is told after each rebase. No notification lowers the kernel's size, so after another mount's truncation the
-  offset is right only after an `fstat`.
+- **Fix.** It is told after each rebase.
+- **Open.** A lock or `fstat` [brings a smaller size](bug-seek-misses-truncation.md) too. Without either, the kernel computes the offset
+  before it sends any request, and the reply to a write has no offset. `tests/cases/offset_after_truncation.py` fails. The saved file is right.
 - **Cost.** One notification for each rebase of a write-only file.
 - **Test.** `tests/cases/offset_after_locked_append.py`.

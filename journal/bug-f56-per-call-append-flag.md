@@ -4,7 +4,10 @@ Found by a model tester.
 
 - **Symptom.** Of two lines that two mounts appended with `pwritev2`, only the second remained.
 - **Cause.** FUSE does not pass the flag, so the request equals a `pwrite` at the cached size.
-- **Fix.** For a write at the end of the file, the mount reads the flags from `/proc/TID/syscall`. To spare ordinary writes,
-  it does not if the write continues a plain write of its handle, or is the first after `O_TRUNC` or `O_EXCL`. It cannot if it may not trace the process.
-- **Cost.** One read of `/proc` for such a write.
-- **Test.** `tests/cases/per_call_append_flag.py`, `tests/cases/per_call_append_after_truncation.py`.
+- **Fix.** For each write, the mount reads the flags from `/proc/TID/syscall`. The first version spared writes that continued a plain
+  one, so a header followed by `RWF_APPEND` still lost a line. It also ignored `RWF_NOAPPEND`, whose bytes were appended.
+- **Open.** Nothing tells the flag if the mount may not trace the writer: `fuse_write_flags` of Linux 6.12 adds only `O_DSYNC` and `O_SYNC`.
+- **Cost.** One read of `/proc` for each write. In two runs of a debug build, a write of 4 KiB took 193 to 204 µs instead of 120 to 126 µs.
+  For 1 MiB there was no difference beyond the noise.
+- **Test.** `per_call_append_flag`, `per_call_append_after_truncation`, `per_call_append_after_write` and `per_call_no_append_flag`
+  in `tests/cases`. `per_call_append_outside_pid_namespace` fails.

@@ -8,4 +8,4 @@ Listed as a limit of 0.2.0.
   fetches pages. A reader that is slower than that, or a rebase in a commit, can still mix pages, like a read beside a write
   on ext4.
 - **Cost.** A refresh can wait 10 ms more.
-- **Test.** None. The mix was not reproduced.
+- **Test.** `tests/cases/read_mixes_versions.py` fails with reads of 128 MiB. With reads of 1 MiB, it passed for 20 s.

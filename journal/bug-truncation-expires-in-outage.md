@@ -10,4 +10,5 @@ Found by reading, and by seed 1190 of the simulator.
   has heard from the holder, and otherwise waits for a renewal or the expiry. A client that discards its edits releases the mark.
 - **Cost.** A protocol change, and up to one read a second for each marked file, after four in the first. The mark of a dead client can
   delay writers for the first 10 s of a new leader.
-- **Test.** `a_clock_step_does_not_expire_a_truncation`, `a_truncation_outlasts_a_lost_quorum`, `a_new_leader_does_not_apply_the_truncations_of_a_stopped_client`.
+- **Test.** `a_clock_step_does_not_expire_a_truncation`, `a_truncation_outlasts_a_lost_quorum`, `a_new_leader_does_not_apply_the_truncations_of_a_stopped_client`;
+  `tests/cases/clock_excursion_keeps_abandoned_truncation.py`, from a model tester, in which the mark of a dead client did not expire.

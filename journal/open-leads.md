@@ -10,9 +10,7 @@ Model testers noted these from reading the code, or saw them once. Each still ha
 | Commands | `ok-to-stop` and `accept-loss` do not check the cluster file |
 | Commands | `ok-to-stop` approves a vacant dead node that holds the only replicas. `status` reports no leader if only its own machine cannot reach it |
 | File data | A site that is added but not started, or not yet upgraded, blocks collection everywhere |
-| Mounts | RELEASE repeats a commit after `close` has failed, and can then overwrite the save of another mount (seen in 2 of 3 runs) |
 | Mounts | A reader on another mount missed appends that were saved after an unlink, also 3 s later (seen once) |
-| Mounts | Set-user-ID stays if root writes on the same mount before a user's write is committed (seen once) |
 | Mounts | Appends through AIO or io_uring, and a commit that is forced between two parts of one append |
 | Mounts | `F_SETLK` on a free range gives `EAGAIN` if another mount needs over 2 s to return its delegation |
 | Nodes | A table disk that is slow but not blocked may throttle merges. A promotion forgets the evidence of a planned stop |

@@ -4,7 +4,6 @@ records of 3,000 bytes through O_RDWR | O_APPEND, as does a user of another moun
 Control: the mount shares the PID namespace of its users. Right outcome: every record is contiguous."""
 
 import itertools
-import os
 import subprocess
 from pathlib import Path
 

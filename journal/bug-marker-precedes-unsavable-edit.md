@@ -1,0 +1,9 @@
+# A change is visible before another process's edit that cannot be saved (open)
+
+Found by reading.
+
+- **Symptom.** In a partition, a worker edits a file whose data has not arrived. Its parent creates a marker, which another mount sees without the edit.
+- **Cause.** Such a file holds back only [its writers' processes, their descendants and its observers](write-order.md).
+- **Why it is open.** A mount cannot see that the worker has told its parent. Holding back every call makes the changes of all users of
+  the mount fail in a partition, which P8 and `tests/cases/unsavable_file_fails_other_users.py` forbid. No fix was built.
+- **Test.** `tests/cases/marker_precedes_unsavable_edit.py` fails.

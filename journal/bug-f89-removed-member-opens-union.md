@@ -4,13 +4,15 @@
 
 **Cause.** A union's mode is computed from its current members.
 
-**Fix.** A call that adds an entry to a member which a `chmod`, `chown` or `chgrp` of another member restricts also assigns it the
-ownership that its site shows. Doing so for every difference would make the passing state between `mkdir` and `chmod 2775` permanent.
-The assignment loses to a concurrent call on that member: a second tester showed that it undid a `chmod` of the whole union.
+**Fix.** Each site that merges a restricting call records the access of the union in the other members, with an operation of its own. That
+value applies only after the restricting member has left, and ends with any change of the member's access. A background task records it
+directly after the merge, and a call that adds an entry to the member does so first if it is earlier.
 
-**Cost.** If the other site widens its own member again before it has received the union, the union stays restricted, and the race is listed.
+**Failed attempts.** The first fix assigned the access when a member got an entry. It missed changes in existing files and subdirectories,
+and at first undid a concurrent `chmod` of the union. Assigning it at the merge instead was rejected by reading: it would make the passing
+state between the `chown` and the `chmod` of `cp -a` permanent.
 
-**What remains.** A change in a file or subdirectory that the member had before the restriction assigns nothing:
-`removed_member_exposes_subdirectory` is expected to fail. No fix of that was attempted.
+**Cost.** One operation per site and restricted member. A directory stays restricted after a separation even if nothing was written to it.
 
-**Tests.** `removed_member_opens_union`, `create_undoes_chmod_of_union` and `entry_that_is_added_to_a_private_union_stays_private_without_the_restricting_member`.
+**Tests.** `removed_member_exposes_subdirectory`, `member_keeps_the_last_restriction_of_one_that_has_left_its_union`,
+`removed_member_opens_union`, `create_undoes_chmod_of_union` and `entry_that_is_added_to_a_private_union_stays_private_without_the_restricting_member`.

@@ -13,11 +13,11 @@ SITES = "austin", "munich", "bengaluru"
 # By site. The files are named after the rule that they test.
 FIRST_RACES = "echo a > copy; echo a > saved", "echo m > copy", "echo b > saved"
 SECOND_RACES = (
-    "mv saved kept; chown 7:7 owner; sed -i.bak s/0/1/ backup; chmod 600 copy",
-    "rm saved; chmod 640 owner; echo m >> backup; touch copy.conflict-*",
+    "mv saved kept; chown 7:7 owner; sed -i.bak s/0/1/ backup; chmod 600 copy; mkdir .union; chmod 700 .union",
+    "rm saved; chmod 640 owner; echo m >> backup; chmod g+w copy.conflict-*; mkdir -p .union/sub",
 )
 UPGRADED_RACES = (
-    "chmod 660 copy; mv copy moved; chown 8 owner",
+    "chmod 660 copy; mv copy moved; chown 8 owner; mv kept .union; echo a > kept",
     "sed -i.bak s/1/2/ backup",
     "chmod 600 owner; echo b >> backup; echo b > copy",
 )
@@ -63,7 +63,7 @@ def check_trees(work_directory: Path) -> Result:
         run_scripts(upgraded, scripts)
         upgraded.run_dev("heal")
         upgraded.sync_sites()
-        trees = run_scripts(upgraded, ("stat -c '%n %u:%g %a %h' *; grep . *",) * len(SITES))
+        trees = run_scripts(upgraded, ("stat -c '%n %u:%g %a %h' * .union; grep . *",) * len(SITES))
         check = run_command(BINARY, "fsck", "--cluster", upgraded.directory, check=False)
         if len(set(trees)) > 1 or check.returncode != 0:
             return Result(False, f"{trees=}; fsck: {check.stdout}")

@@ -5,16 +5,20 @@
 //! assignment supersedes those that it observed, which keep their slots without a value. The state is therefore bounded
 //! by the number of sites, and [`AccessRegister::merge`] is commutative, associative and idempotent.
 
+mod union_access;
+
 use std::cmp::Reverse;
+use std::iter;
 
 use pandofs_types::SiteId;
 use serde::{Deserialize, Serialize};
 use smallvec::{SmallVec, smallvec};
 
+pub use self::union_access::UnionAccess;
 use crate::attributes::Priority;
 use crate::{AccessClass, Inode, Timestamp};
 
-const ROOT_UID: u32 = 0;
+pub(crate) const ROOT_UID: u32 = 0;
 pub(crate) const SET_GID_BIT: u32 = 0o2000;
 const STICKY_BIT: u32 = 0o1000;
 
@@ -41,8 +45,7 @@ pub struct AssignmentId {
     kind: AssignmentKind,
 }
 
-/// Where the owner of an assignment comes from. Only directories have the last three kinds, and keep the first two of
-/// those through a `chmod`.
+/// Where the owner of an assignment comes from. A directory keeps `ChosenOwner` and `UnionOwner` through a `chmod`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum AssignmentKind {
     /// The first value of an inode, or an operation of data directory version 1, which lists nothing as observed. These
@@ -54,21 +57,33 @@ pub enum AssignmentKind {
     /// The owner of another member, which a `chmod` or `chgrp` of their union has passed on although nobody chose it.
     UnionOwner,
     /// Like `Creator`, for a restriction that a member has taken over from its union. It loses to every concurrent call.
+    /// Only stored data has it.
     UnionRestriction,
+    /// Like `Creator`, for a file. In a conflict copy, it races the inherited assignments that it has not observed.
+    FileCall,
 }
 
 impl AssignmentId {
-    fn get_slot(self) -> Option<SiteId> {
-        self.priority.get_timestamp().filter(|_| self.kind != AssignmentKind::Initial).map(|timestamp| timestamp.origin)
+    fn get_slot(self) -> (Option<SiteId>, bool) {
+        let timestamp = self.priority.get_timestamp().filter(|_| self.kind != AssignmentKind::Initial);
+        (timestamp.map(|timestamp| timestamp.origin), self.is_assigned())
     }
 
-    /// A register keeps only its assignments of the highest rank.
-    fn get_rank(self) -> u8 {
-        match self.priority {
-            Priority::Initial => 0,
-            Priority::Inherited(_) => 1,
-            Priority::Assigned(_) => 2,
+    fn is_assigned(self) -> bool {
+        matches!(self.priority, Priority::Assigned(_))
+    }
+
+    /// Whether `other` loses to this assignment, although that has not observed it.
+    fn overrides_assignment(self, other: Self) -> bool {
+        match other.priority {
+            Priority::Initial => self.priority != Priority::Initial,
+            Priority::Inherited(_) => self.overrides_inheritance(),
+            Priority::Assigned(_) => false,
         }
+    }
+
+    fn overrides_inheritance(self) -> bool {
+        self.is_assigned() && self.kind != AssignmentKind::FileCall
     }
 }
 
@@ -174,10 +189,12 @@ fn combine_strictly(parts: impl Iterator<Item = Current> + Clone) -> Option<Curr
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(from = "StoredRegister", into = "StoredRegister")]
 pub struct AccessRegister {
-    /// Of equal rank, and sorted by slot. The newest is never superseded.
+    /// Sorted by slot. None overrides another, and the newest is never superseded.
     assignments: SmallVec<[Assignment; 1]>,
     /// The conflict copies of a file that have become records of their own. Sorted.
     detached_copies: Vec<Inode>,
+    /// Of a directory. Sorted by site.
+    union_accesses: Vec<(Timestamp, UnionAccess)>,
 }
 
 impl Default for AccessRegister {
@@ -194,12 +211,14 @@ impl AccessRegister {
 
     /// The value of a union with these `members`, oldest first. It gives nobody access that one of them denies.
     pub fn combine_members<'a>(members: impl Iterator<Item = &'a Self> + Clone) -> Ownership {
-        combine_strictly(members.filter_map(Self::resolve_assignments)).map(|each| each.value).unwrap_or_default()
+        combine_strictly(members.clone().filter_map(|each| each.resolve_member(members.clone())))
+            .map(|each| each.value)
+            .unwrap_or_default()
     }
 
     /// The timestamp of the newest current assignment of `members` that gives other access than their union does.
     pub fn find_overridden_member<'a>(members: impl Iterator<Item = &'a Self> + Clone) -> Option<Timestamp> {
-        let combined = Self::combine_members(members.clone());
+        let combined = combine_strictly(members.clone().filter_map(Self::resolve_assignments))?.value;
         let assignments = members.flat_map(Self::list_current);
         let has_chown = assignments.clone().any(|each| each.id.kind == AssignmentKind::ChosenOwner);
         let is_overridden = |Current { value, .. }: &Current| {
@@ -208,9 +227,14 @@ impl AccessRegister {
         assignments.filter(is_overridden).map(|each| each.id.priority.get_timestamp()).max()?
     }
 
+    /// What users see of an inode that is in no union.
+    pub fn get_value(&self) -> Ownership {
+        self.resolve_member(iter::empty()).map(|each| each.value).unwrap_or_default()
+    }
+
     /// The owner and the group that the newest change of each has chosen, and the mode that all current assignments allow. If
     /// one of them has an [`AssignmentKind::UnionOwner`], they combine like the members of a union instead.
-    pub fn get_value(&self) -> Ownership {
+    pub fn get_assigned_value(&self) -> Ownership {
         self.resolve_assignments().map(|each| each.value).unwrap_or_default()
     }
 
@@ -263,7 +287,7 @@ impl AccessRegister {
 
     /// The timestamp of the newest current assignment that differs from the value, if concurrent ones disagree.
     pub fn find_overridden_assignment(&self) -> Option<Timestamp> {
-        let value = self.get_value();
+        let value = self.get_assigned_value();
         self.list_current_assignments().filter(|(_, assigned, ..)| *assigned != value).max()?.0
     }
 
@@ -286,7 +310,7 @@ impl AccessRegister {
 
     fn list_current_ids(&self) -> Vec<AssignmentId> {
         let current = self.assignments.iter().filter(|each| each.value.is_some());
-        current.map(|each| each.id).filter(|id| matches!(id.priority, Priority::Assigned(_))).collect()
+        current.map(|each| each.id).filter(|id| id.priority != Priority::Initial).collect()
     }
 
     /// `observed` is `None` for an [`AssignmentKind::Initial`].
@@ -303,17 +327,37 @@ impl AccessRegister {
 
     pub fn merge(&mut self, other: &Self) {
         other.assignments.iter().for_each(|&assignment| self.merge_assignment(assignment));
+        self.merge_union_accesses(other);
     }
 
-    /// The register of a conflict copy. It loses to every call on the copy.
+    /// The kind of a call on this file. A register that has dropped its inherited assignments must drop later ones too.
+    pub(crate) fn classify_file_call(&self) -> AssignmentKind {
+        let drops_inheritance = self.assignments.iter().any(|each| each.id.overrides_inheritance());
+        if drops_inheritance { AssignmentKind::Creator } else { AssignmentKind::FileCall }
+    }
+
+    /// The register of a conflict copy.
     pub(crate) fn to_inherited(&self) -> Self {
-        let mut inherited = Self::from_assignments(self.assignments.clone());
-        inherited.assignments.iter_mut().for_each(|each| each.id.priority = each.id.priority.to_inherited());
+        self.inherit_assignments(|_| true)
+    }
+
+    /// Like [`Self::to_inherited`], without what this file has inherited itself. That reaches it by the operations of another
+    /// record, so its copies would depend on the order of the merges.
+    pub(crate) fn to_inherited_calls(&self) -> Self {
+        self.inherit_assignments(AssignmentId::is_assigned)
+    }
+
+    fn inherit_assignments(&self, is_included: fn(AssignmentId) -> bool) -> Self {
+        let mut inherited = Self::from_assignments(SmallVec::new());
+        for mut assignment in self.assignments.iter().copied().filter(|each| is_included(each.id)) {
+            assignment.id.priority = assignment.id.priority.to_inherited();
+            inherited.merge_assignment(assignment);
+        }
         inherited
     }
 
     fn from_assignments(assignments: SmallVec<[Assignment; 1]>) -> Self {
-        Self { assignments, detached_copies: Vec::new() }
+        Self { assignments, detached_copies: Vec::new(), union_accesses: Vec::new() }
     }
 
     pub fn get_detached_copies(&self) -> &[Inode] {
@@ -328,7 +372,7 @@ impl AccessRegister {
 
     /// Whether a call on this inode has assigned the value.
     pub(crate) fn is_assigned(&self) -> bool {
-        self.assignments.iter().any(|each| matches!(each.id.priority, Priority::Assigned(_)))
+        self.assignments.iter().any(|each| each.id.is_assigned())
     }
 
     /// What each detached copy inherits from a call of [`Self::assign`] with these arguments.
@@ -343,29 +387,14 @@ impl AccessRegister {
         let create_inheritance = |&copy: &Inode| {
             let mut change = Self::default();
             change.assign(timestamp, value, observed);
-            (copy, change.to_inherited())
+            (copy, change.to_inherited_calls())
         };
         self.detached_copies.iter().filter(is_included).map(create_inheritance).collect()
     }
 
-    /// Whether a `chmod`, `chown` or `chgrp` of `other`, a member of the same union, denies access that this member grants.
-    pub fn is_restricted_by(&self, other: &Self) -> bool {
-        let own = self.get_value();
-        other.list_current().filter(|each| each.id.kind != AssignmentKind::Initial).any(
-            |Current { id, value, .. }| {
-                let has_other_owner = value.uid != own.uid
-                    && (matches!(id.kind, AssignmentKind::ChosenOwner | AssignmentKind::UnionOwner)
-                        || AccessClass::from(value).has_owner());
-                has_other_owner
-                    || value.gid != own.gid
-                    || (own.restrict_mode(value).mode ^ own.mode) & !SET_GID_BIT != 0
-            },
-        )
-    }
-
     fn merge_assignment(&mut self, new: Assignment) {
-        self.assignments.retain(|each| each.id.get_rank() >= new.id.get_rank());
-        if self.assignments.first().is_some_and(|each| each.id.get_rank() > new.id.get_rank()) {
+        self.assignments.retain(|each| !new.id.overrides_assignment(each.id));
+        if self.assignments.iter().any(|each| each.id.overrides_assignment(new.id)) {
             return;
         }
         match self.assignments.binary_search_by_key(&new.id.get_slot(), |each| each.id.get_slot()) {
@@ -385,19 +414,23 @@ enum StoredRegister {
     Slots(SmallVec<[Assignment; 1]>),
     /// With the detached copies.
     Extended(Vec<(Assignment, IdChanges)>, Vec<Inode>),
+    Member(Vec<(Assignment, IdChanges)>, Vec<(Timestamp, UnionAccess)>),
 }
 
 impl From<StoredRegister> for AccessRegister {
     fn from(stored: StoredRegister) -> Self {
+        let from_slots = |slots: Vec<(Assignment, IdChanges)>| {
+            Self::from_assignments(
+                slots.into_iter().map(|(each, id_changes)| Assignment { id_changes, ..each }).collect(),
+            )
+        };
         let (priority, value) = match stored {
             StoredRegister::Initial(value) => (Priority::Initial, value),
             StoredRegister::Inherited(timestamp, value) => (Priority::Inherited(timestamp), value),
             StoredRegister::Assigned(timestamp, value) => (Priority::Assigned(timestamp), value),
             StoredRegister::Slots(assignments) => return Self::from_assignments(assignments),
-            StoredRegister::Extended(slots, detached_copies) => {
-                let assignments = slots.into_iter().map(|(each, id_changes)| Assignment { id_changes, ..each });
-                return Self { assignments: assignments.collect(), detached_copies };
-            }
+            StoredRegister::Extended(slots, detached_copies) => return Self { detached_copies, ..from_slots(slots) },
+            StoredRegister::Member(slots, union_accesses) => return Self { union_accesses, ..from_slots(slots) },
         };
         let id = AssignmentId { priority, kind: AssignmentKind::Initial };
         Self::from_assignments(smallvec![Assignment::new(id, Some(value))])
@@ -405,9 +438,13 @@ impl From<StoredRegister> for AccessRegister {
 }
 
 impl From<AccessRegister> for StoredRegister {
-    fn from(AccessRegister { assignments, detached_copies }: AccessRegister) -> Self {
-        if !detached_copies.is_empty() || assignments.iter().any(|each| each.id_changes != IdChanges::default()) {
-            return Self::Extended(assignments.iter().map(|each| (*each, each.id_changes)).collect(), detached_copies);
+    fn from(AccessRegister { assignments, detached_copies, union_accesses }: AccessRegister) -> Self {
+        let list_slots = || assignments.iter().map(|each| (*each, each.id_changes)).collect();
+        if !union_accesses.is_empty() {
+            return Self::Member(list_slots(), union_accesses);
+        } else if !detached_copies.is_empty() || assignments.iter().any(|each| each.id_changes != IdChanges::default())
+        {
+            return Self::Extended(list_slots(), detached_copies);
         }
         let [Assignment { id: AssignmentId { priority, kind: AssignmentKind::Initial }, value: Some(value), .. }] =
             assignments[..]

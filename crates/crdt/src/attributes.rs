@@ -111,19 +111,11 @@ pub struct AttributeUpdate {
 }
 
 impl AttributeUpdate {
-    /// The update that gives a member with the register `current` the ownership `shown` of its union.
-    pub fn restrict_member(current: &AccessRegister, shown: Ownership) -> Self {
-        let mut update = Self { ownership: Some(shown), ..Self::default() }.observe_member(current, shown);
-        if let Some(observed) = update.observed_ownership.as_mut().filter(|each| each.kind == AssignmentKind::Creator) {
-            observed.kind = AssignmentKind::UnionRestriction;
-        }
-        update
-    }
-
     /// Makes the update supersede the `current` ownership, if it assigns one.
     pub fn observe_ownership(mut self, current: &AccessRegister) -> Self {
-        self.observed_ownership =
-            self.ownership.map(|new| current.observe_assignments(AssignmentKind::Creator, current.get_value(), new));
+        self.observed_ownership = self
+            .ownership
+            .map(|new| current.observe_assignments(current.classify_file_call(), current.get_value(), new));
         self
     }
 

@@ -79,7 +79,7 @@ impl Placement {
     /// Whether this is the placement of a `mkdir`, to which `class` makes a difference. A directory that has always had
     /// an owner in its class stays with the others of that owner.
     pub(crate) fn accepts_class(&self, class: AccessClass) -> bool {
-        let keeps_owner = |each: Creation| each.changed_class.is_none() && each.class.has_owner() && class.has_owner();
+        let keeps_owner = |each: Creation| each.changed_class.is_none() && each.class.has_same_owner(class);
         self.timestamp.pin.is_none_or(|(depth, _)| depth == 0) && self.creation.is_some_and(|each| !keeps_owner(each))
     }
 }

@@ -239,6 +239,7 @@ impl FileRecord {
                 self.remove_versions(observed);
                 self.attributes.ownership.add_detached_copy(*copy);
             }
+            FileChange::InheritAccess(register) => self.attributes.ownership.merge(register),
             FileChange::HideVersions { observed } => {
                 let versions = self.versions.iter_mut().filter(|version| observed.contains(&version.timestamp));
                 versions.for_each(|version| version.add_release(&Release::AlwaysHidden));
@@ -270,7 +271,7 @@ impl FileRecord {
         let register = &self.attributes.ownership;
         match change {
             FileChange::DetachCopy { copy, .. } if register.get_detached_copies().binary_search(copy).is_err() => {
-                Vec::from_iter(register.is_assigned().then(|| (*copy, register.to_inherited())))
+                Vec::from_iter(register.is_assigned().then(|| (*copy, register.to_inherited_calls())))
             }
             FileChange::SetAttributes {
                 update: AttributeUpdate { ownership: Some(value), observed_ownership, .. },

@@ -30,7 +30,7 @@ pub mod testing;
 mod topology;
 mod union;
 
-pub use access::{AccessRegister, AssignmentId, AssignmentKind, IdChanges, ObservedOwnership, Ownership};
+pub use access::{AccessRegister, AssignmentId, AssignmentKind, IdChanges, ObservedOwnership, Ownership, UnionAccess};
 pub use attributes::{AttributeUpdate, Attributes, DirectoryAttributes, FileTime, Register, Stamp};
 pub use claim::{Claim, ClaimChange, FileKind, diff_claims};
 pub use directory::{Creation, DirectoryChange, DirectoryRecord, DirectoryState, Placement, PlacementTimestamp};
@@ -44,7 +44,10 @@ pub use names::{
 };
 pub use operation::{Change, CopySource, FileChange, Operation, PinTarget};
 pub use overflow::{LoadedRows, Overflow, RecordPart, VersionRows};
-pub use planner::{Call, CallContext, FileUpdate, Plan, PlanError, TopologyLock, VacatedName, View, plan_call};
+pub use planner::{
+    Call, CallContext, FileUpdate, MAX_INHERITING_COPY_COUNT, Plan, PlanError, TopologyLock, VacatedName, View,
+    plan_call,
+};
 pub use topology::{
     MergeBatch, MergeEffects, PREFETCH_COUNT, PlacementChange, RecordSummary, RecordUpdate, StateChange, Topology,
     TopologyChanges, UndoneMove, UnionChange,

@@ -3,8 +3,8 @@
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    AttributeUpdate, Attributes, Content, DirectoryChange, FileKind, FileTime, Inode, LinkId, Location, Ownership,
-    Release, Stamp, Timestamp, Tombstone, Version,
+    AccessRegister, AttributeUpdate, Attributes, Content, DirectoryChange, FileKind, FileTime, Inode, LinkId, Location,
+    Ownership, Release, Stamp, Timestamp, Tombstone, UnionAccess, Version,
 };
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -39,6 +39,8 @@ pub enum Change {
     Directory(DirectoryChange),
     /// For [`DirectoryAttributes::apply_update`](crate::DirectoryAttributes::apply_update).
     DirectoryAttributes(AttributeUpdate),
+    /// For [`AccessRegister::from_union_access`].
+    UnionAccess(UnionAccess),
 }
 
 /// Fields named `observed` list the elements of an observed-remove set that the change removes.
@@ -100,6 +102,8 @@ pub enum FileChange {
         observed: Vec<Timestamp>,
         placement: Timestamp,
     },
+    /// See [`Call::PassOnAccess`](crate::Call::PassOnAccess).
+    InheritAccess(AccessRegister),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -234,7 +234,7 @@ impl SiteChecker {
         let Some((expected, overridden_at)) = resolve_access(register) else {
             return report!(self.violations, CorruptRow, "inode {inode} has no owner");
         };
-        let actual = register.get_value();
+        let actual = register.get_assigned_value();
         if actual != expected {
             report!(self.violations, WrongDerivedState, "inode {inode} has {actual:?}, expected {expected:?}");
         }

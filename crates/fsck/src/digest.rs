@@ -2,7 +2,7 @@
 //! owners, mtimes, device numbers, manifests and symlink targets. It does not depend on shards or splits.
 
 use blake3::Hasher;
-use pandofs_crdt::{DirectoryMtime, FileRecord, Inode, Version};
+use pandofs_crdt::{AccessRegister, DirectoryMtime, FileRecord, Inode, Version};
 use pandofs_runtime::codec::encode;
 use serde::Serialize;
 
@@ -26,7 +26,13 @@ pub fn compute_file_fingerprint(record: &FileRecord, version: &Version) -> Finge
 /// All partitions of a directory have its ownership. Its mtime depends on all of them.
 fn compute_directory_fingerprint(tables: &Tables, directory: Inode) -> Fingerprint {
     let partitions = tables.get_headers(directory).iter().map(|(_, header)| &header.attributes);
-    let ownership = partitions.clone().map(|each| each.common.ownership.get_value()).max();
+    // A site records the access of a union in its members after it has converged.
+    let get_value = if tables.unions.contains_key(&directory) {
+        AccessRegister::get_assigned_value
+    } else {
+        AccessRegister::get_value
+    };
+    let ownership = partitions.clone().map(|each| get_value(&each.common.ownership)).max();
     let mut mtime = DirectoryMtime::default();
     partitions.for_each(|each| mtime.merge(&each.mtime));
     compute_fingerprint(&(ownership, mtime.get_value(), mtime.get_digest(), tables.get_subdirectory_count(directory)))

@@ -17,6 +17,7 @@ use pandofs_store::{
     Application, Attachment, JobKind, JobWorker, PendingValues, Row, StableTimestamps, Store, Write, WriteBatch,
 };
 use pandofs_transport::ShardId;
+use tokio::sync::Notify;
 
 use crate::collection::files::purge_files;
 use crate::collection::leases::Leases;
@@ -49,6 +50,8 @@ pub(crate) struct NodeState {
     options: NamespaceOptions,
     /// Indexed by shard.
     replicas: Vec<RefCell<ReplicaState>>,
+    /// Indexed by shard. Notified when it gets an unchecked union, or this node becomes its leader.
+    union_signals: Vec<Notify>,
 }
 
 #[derive(Default)]
@@ -67,6 +70,8 @@ struct ReplicaState {
     unions: HashMap<Inode, Arc<Union>>,
     /// The `UnionScan` rows.
     union_scans: BTreeSet<Inode>,
+    /// Representatives with this home shard, whose members or their access can have changed.
+    unchecked_unions: BTreeSet<Inode>,
     successors: Successors,
 }
 
@@ -88,6 +93,7 @@ impl NodeState {
             store: Rc::downgrade(store),
             options,
             replicas: layout.list_shards().map(|_| RefCell::default()).collect(),
+            union_signals: layout.list_shards().map(|_| Notify::new()).collect(),
         }
     }
 
@@ -127,6 +133,26 @@ impl NodeState {
 
     pub fn has_union_scan(&self, shard: ShardId, directory: Inode) -> bool {
         self.get_replica(shard).borrow().union_scans.contains(&directory)
+    }
+
+    pub fn add_unchecked_union(&self, shard: ShardId, directory: Inode) {
+        let is_representative =
+            self.get_union(shard, directory).is_some_and(|union| union.get_representative() == directory);
+        let unions = &mut self.get_replica(shard).borrow_mut().unchecked_unions;
+        if is_representative && shard == self.shards.get_home_shard(directory) {
+            unions.insert(directory);
+            self.union_signals[shard.to_index()].notify_one();
+        } else {
+            unions.remove(&directory);
+        }
+    }
+
+    pub fn take_unchecked_union(&self, shard: ShardId) -> Option<Inode> {
+        self.get_replica(shard).borrow_mut().unchecked_unions.pop_first()
+    }
+
+    pub async fn wait_for_unchecked_unions(&self, shard: ShardId) {
+        self.union_signals[shard.to_index()].notified().await;
     }
 
     /// If false, each entry of `group` on `shard` is the only claim to its name. Requires a lock on the group.
@@ -218,11 +244,19 @@ impl NodeState {
     }
 
     fn mirror_row(&self, shard: ShardId, key: &[u8], value: Option<&[u8]>) {
+        let key = RowKey::decode(key);
+        self.update_mirror(shard, &key, value);
+        if let Some(RowKey::Union(directory) | RowKey::UnionScan(directory)) = key {
+            self.add_unchecked_union(shard, directory);
+        }
+    }
+
+    fn update_mirror(&self, shard: ShardId, key: &Option<RowKey>, value: Option<&[u8]>) {
         let replica = &mut *self.get_replica(shard).borrow_mut();
         let update_set = |directories: &mut HashSet<Inode>, directory| {
             _ = if value.is_some() { directories.insert(directory) } else { directories.remove(&directory) };
         };
-        match RowKey::decode(key) {
+        match *key {
             Some(RowKey::Split(directory)) => update_set(Arc::make_mut(&mut replica.split_directories), directory),
             Some(RowKey::SplitRequest(directory)) => update_set(&mut replica.split_candidates, directory),
             Some(RowKey::Inactive(directory)) => update_set(&mut replica.inactive_directories, directory),
@@ -235,7 +269,7 @@ impl NodeState {
             Some(RowKey::UnionScan(directory)) if value.is_some() => drop(replica.union_scans.insert(directory)),
             Some(RowKey::UnionScan(directory)) => drop(replica.union_scans.remove(&directory)),
             // A transaction deletes a `Conflict` row before it writes the row again.
-            Some(RowKey::Conflict { location, .. }) => {
+            Some(RowKey::Conflict { ref location, .. }) => {
                 let counts = &mut replica.conflict_counts;
                 let hash = shorten_group(location.get_group());
                 let count = counts.entry(hash).or_default();
@@ -326,6 +360,7 @@ impl Application for NamespaceApplication {
 
     fn create_leader_task(&self, shard: ShardId) -> LocalBoxFuture<'static, ()> {
         let store = self.state.store.upgrade().expect("the store is the caller");
+        self.state.union_signals[shard.to_index()].notify_one();
         let release = release_displacements(self.state.clone(), store.clone(), shard);
         match shard {
             ShardId::TOPOLOGY => Box::pin(release),

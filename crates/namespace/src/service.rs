@@ -86,6 +86,9 @@ impl NamespaceService {
             reservations: RefCell::default(),
         });
         router.runtime.spawn(service.clone().pin_stable_cycles());
+        for shard in router.layout.list_shards().skip(1) {
+            router.runtime.spawn(service.clone().record_union_access(shard));
+        }
         let is_poll = |request: &Request| matches!(request.call, Call::PollLease { .. } | Call::RenewLocks { .. });
         register_shard_service_with_polls(&router, Service::Namespace, is_poll, move |request| {
             service.clone().serve_request(request).map_err(StoreError::to_route_error)
@@ -127,7 +130,12 @@ impl NamespaceService {
                 let response = self.serve_mutation(shard, &user, request_id, &body.call, cache.as_ref()).await;
                 // The client renews a mark only after this reply.
                 body.call.get_mark_holder().into_iter().for_each(|holder| self.renew_lease(holder));
-                response.inspect(|response| self.update_reservations(request_id.client, &body.call, response))
+                response.iter().for_each(|response| self.update_reservations(request_id.client, &body.call, response));
+                if let Ok(Response::Reply(reply) | Response::Leased(Ok(reply), _)) = &response {
+                    self.pass_on_access(shard, &body.call).await?;
+                    self.keep_written_directories(shard, reply).await;
+                }
+                response
             }
             (None, _) => Err(StoreError::InvalidRequest),
         };

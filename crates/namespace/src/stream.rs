@@ -28,7 +28,9 @@ pub(crate) fn publish_operation(
 ) {
     let shard = match operation.change {
         Change::Directory(_) => ShardId::TOPOLOGY,
-        Change::File(_) | Change::DirectoryAttributes(_) => shards.get_home_shard(operation.inode),
+        Change::File(_) | Change::DirectoryAttributes(_) | Change::UnionAccess(_) => {
+            shards.get_home_shard(operation.inode)
+        }
     };
     let attachment = create_attachment(operation)
         .map(|attachment| Attachment { superseded: find_superseded_attachment(operation, files), ..attachment });

@@ -11,6 +11,9 @@ use crate::{
     Timestamp, Topology, Union, UnionChange,
 };
 
+/// The detached conflict copies whose records one transaction reads and rewrites for a change of access.
+pub const MAX_INHERITING_COPY_COUNT: usize = 32;
+
 /// A local call. Locations are visible names, whose parent may be any member of a union, and a file's
 /// `inode` may be that of a conflict copy.
 ///
@@ -72,9 +75,19 @@ pub enum Call {
     PinFile {
         inode: Inode,
     },
+    /// Makes the parent of `location` live if it is revived.
+    KeepParent {
+        location: Location,
+    },
     /// Pins those entries at `locations` that are conflict copies. See [`PlanError::TooManyPins`].
     PinCopies {
         locations: Vec<Location>,
+    },
+    /// Gives the access of the file `inode` to those of its detached `copies` that no call has changed. It follows a
+    /// `SetFileAttributes`, which covers only the first [`MAX_INHERITING_COPY_COUNT`].
+    PassOnAccess {
+        inode: Inode,
+        copies: Vec<Inode>,
     },
     /// Makes the first link of `inode`, which must be `link_id`, its last, so that new conflict copies appear beside the next.
     /// The call has no visible effect at this site.

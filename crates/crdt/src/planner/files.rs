@@ -54,14 +54,21 @@ impl<V: View> Draft<'_, '_, V> {
         self.emit_operation(inode, NO_PARENTS, Change::File(change))
     }
 
-    /// The detached conflict copies of `inode` that no call has changed: they were pinned only to keep their names.
-    pub fn list_unchanged_copies(&mut self, inode: Inode) -> PlanResult<Vec<Inode>, V> {
-        let copies = self.load_file(inode)?.attributes.ownership.get_detached_copies().to_vec();
+    /// See [`Call::PassOnAccess`](super::Call::PassOnAccess).
+    pub fn pass_on_access(&mut self, inode: Inode, copies: &[Inode]) -> PlanResult<(), V> {
+        let Some(record) = self.reader.read_file(inode)? else { return Ok(()) };
+        let change = Change::File(FileChange::InheritAccess(record.attributes.ownership.to_inherited()));
+        let copies = self.select_unchanged_copies(copies)?;
+        copies.into_iter().try_for_each(|copy| self.emit_operation(copy, NO_PARENTS, change.clone()))
+    }
+
+    /// Those of the detached conflict `copies` that no call has changed: they were pinned only to keep their names.
+    pub fn select_unchanged_copies(&mut self, copies: &[Inode]) -> PlanResult<Vec<Inode>, V> {
         let select_copy = |copy| {
             Ok(self.reader.read_file(copy)?.filter(|record| !record.attributes.ctime.is_assigned()).and(Some(copy)))
         };
         // All reads start before the first error is returned, so that a view can fetch them in one round trip.
-        Vec::from_iter(copies.into_iter().map(select_copy)).into_iter().filter_map(Result::transpose).collect()
+        Vec::from_iter(copies.iter().copied().map(select_copy)).into_iter().filter_map(Result::transpose).collect()
     }
 
     pub fn link_file(&mut self, inode: Inode, target: &Location) -> PlanResult<(), V> {

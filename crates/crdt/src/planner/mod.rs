@@ -20,7 +20,9 @@ use std::collections::BTreeMap;
 
 use pandofs_runtime::{HashSet, codec};
 
-pub use self::call::{Call, CallContext, FileUpdate, Plan, PlanError, TopologyLock, VacatedName, View};
+pub use self::call::{
+    Call, CallContext, FileUpdate, MAX_INHERITING_COPY_COUNT, Plan, PlanError, TopologyLock, VacatedName, View,
+};
 use self::draft::{Draft, Effects, NO_PARENTS, TouchedParents};
 use self::overlay::VisibleChanges;
 use self::reader::{PlanResult, Reader};
@@ -204,7 +206,7 @@ impl Intent {
                 intent.source = reader.find_unplaced_entry(*inode)?.filter(|entry| entry.claim.copy_of.is_some());
             }
             Call::SetDirectoryAttributes { .. } | Call::ChangeAccessClass { .. } | Call::PinDirectory { .. } => {}
-            Call::PinCopies { .. } | Call::DemoteLink { .. } => {}
+            Call::PinCopies { .. } | Call::DemoteLink { .. } | Call::KeepParent { .. } | Call::PassOnAccess { .. } => {}
             Call::PinFile { inode } => intent.source = reader.find_unplaced_entry(*inode)?,
             Call::LinkFile { inode, target } => {
                 intent.source = reader.find_unplaced_entry(*inode)?;
@@ -302,9 +304,13 @@ impl<V: View> Draft<'_, '_, V> {
                 attributes.as_ref().map_or(Ok(()), |update| self.set_file_attributes(*inode, update, &[]))
             }
             Call::SetFileAttributes { inode, update } => {
-                let copies = update.ownership.map(|_| self.list_unchanged_copies(*inode)).transpose()?;
-                self.set_file_attributes(*inode, update, &copies.unwrap_or_default())
+                let copies = self.load_file(*inode)?.attributes.ownership.get_detached_copies().iter().copied();
+                let copies = Vec::from_iter(copies.take(update.ownership.map_or(0, |_| MAX_INHERITING_COPY_COUNT)));
+                let copies = self.select_unchanged_copies(&copies)?;
+                self.set_file_attributes(*inode, update, &copies)
             }
+            Call::KeepParent { location } => self.keep_parent(location),
+            Call::PassOnAccess { inode, copies } => self.pass_on_access(*inode, copies),
             Call::SetDirectoryAttributes { inode, update } => {
                 self.emit_operation(*inode, NO_PARENTS, Change::DirectoryAttributes(update.clone()))
             }

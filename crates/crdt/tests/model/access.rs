@@ -108,6 +108,21 @@ fn concurrent_pins_of_a_conflict_copy_keep_the_restriction_that_one_observed() {
     assert!(sites.iter().all(|site| get_register(site, copy).get_value() == Ownership { uid: 1, gid: 7, mode: 0o600 }));
 }
 
+#[test]
+fn call_on_a_conflict_copy_races_a_change_of_its_file_that_it_has_not_observed() {
+    for is_observed in [false, true] {
+        let mut sites = run_script(&["p: create f zero", "merge", "p: write f one", "q: write f two"]);
+        let (file, copy) = (get_inode(&sites[0], "f"), get_inode(&sites[0], "f.conflict-p"));
+        let (private, public) = (Ownership { uid: 7, gid: 1, mode: 0o600 }, Ownership { mode: 0o664, ..OWNERSHIP });
+        assign_ownership(&mut sites[0], file, private);
+        deliver_batch(&mut sites, 1, &[0], usize::from(is_observed));
+        assign_ownership(&mut sites[1], copy, public);
+        synchronize_sites(&mut sites);
+        let expected = if is_observed { public } else { private };
+        assert!(sites.iter().all(|site| get_register(site, copy).get_value() == expected), "{is_observed}");
+    }
+}
+
 /// Member `index` is created by user `index + 1`.
 fn create_members(mode: u32) -> [DirectoryAttributes; 2] {
     [1, 2].map(|uid| {

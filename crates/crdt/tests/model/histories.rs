@@ -186,6 +186,8 @@ impl History<'_> {
             | Call::PinDirectory { .. }
             | Call::PinCopies { .. }
             | Call::DemoteLink { .. }
+            | Call::KeepParent { .. }
+            | Call::PassOnAccess { .. }
             | Call::PinFile { .. } => None,
             Call::LinkFile { inode, target } => {
                 let item = listing.values().find(|(other, _)| *other == inode)?.clone();

@@ -25,7 +25,7 @@ pub fn resolve_tree(operations: &[&Operation], site_names: &[String]) -> BTreeMa
         match change {
             Change::File(change) => files.entry(*inode).or_default().push((stamp.timestamp, change)),
             Change::Directory(change) => directories.entry(*inode).or_default().push((stamp.timestamp, change)),
-            Change::DirectoryAttributes(_) => {}
+            Change::DirectoryAttributes(_) | Change::UnionAccess(_) => {}
         }
     }
     let mut items: Vec<Item> = files.into_iter().flat_map(|(inode, changes)| resolve_file(inode, changes)).collect();
@@ -177,7 +177,7 @@ fn resolve_file(inode: Inode, mut changes: Vec<(Timestamp, &FileChange)>) -> Vec
                     versions.insert(source.version.timestamp, create_first_version(&source.version.content));
                 }
             }
-            FileChange::SetAttributes { .. } => {}
+            FileChange::SetAttributes { .. } | FileChange::InheritAccess(_) => {}
         }
     }
     let is_unpinned_replacement = |each: &&Tombstone| {

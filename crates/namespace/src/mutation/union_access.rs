@@ -1,20 +1,62 @@
 //! Keeps what is put into a union as private as the union was at that time.
 //!
-//! A restriction can come from one member alone, which another site can remove or rename. So the member that gets a new entry
-//! is assigned the owner, group and mode that its site shows.
+//! A restriction can come from one member alone, which another site can remove or rename. So a site records a
+//! [`UnionAccess`] in the others: as soon as it has merged the restriction, and at the latest with their next new entry.
 
-use pandofs_crdt::{AttributeUpdate, Change, EntryChange, Inode, Location, Operation, Plan};
+use std::rc::Rc;
+use std::time::Duration;
+
+use pandofs_crdt::{Change, EntryChange, Inode, Location, Operation, Plan, Stamp, Timestamp, UnionAccess};
 use pandofs_protocol::NameHash;
-use pandofs_runtime::codec::encode;
-use pandofs_store::Write;
+use pandofs_store::{LockMode, StoreError};
+use pandofs_transport::{ShardId, SiteId};
 
 use super::content::get_next_stamp;
 use super::{CallResult, Mutation};
-use crate::rows::{HeaderDelta, RowKey};
-use crate::writes::write_directory_access_race;
+use crate::rows::{Header, RowKey};
+use crate::service::NamespaceService;
+
+const RETRY_INTERVAL: Duration = Duration::from_millis(100);
+
+impl NamespaceService {
+    /// Checks each union with the home `shard` after its members or their access have changed, while this node leads that.
+    pub async fn record_union_access(self: Rc<Self>, shard: ShardId) {
+        let runtime = &self.store.router.runtime;
+        loop {
+            self.state.wait_for_unchecked_unions(shard).await;
+            while self.store.shards.is_leading(shard)
+                && let Some(directory) = self.state.take_unchecked_union(shard)
+            {
+                if self.check_union_access(shard, directory).await.is_err() {
+                    self.state.add_unchecked_union(shard, directory);
+                    runtime.sleep(RETRY_INTERVAL).await;
+                }
+                runtime.yield_now().await;
+            }
+        }
+    }
+
+    async fn check_union_access(&self, shard: ShardId, directory: Inode) -> Result<(), StoreError> {
+        let Some(union) = self.state.get_union(shard, directory) else { return Ok(()) };
+        let table = self.state.get_table(shard);
+        let read_header = |&member| Header::decode(member, table.get(&RowKey::Header(member).encode()).as_deref());
+        let headers = Vec::from_iter(union.members.iter().map(read_header));
+        for (index, &member) in union.members.iter().enumerate() {
+            if plan_access(self.store.site, &headers, index).is_some() {
+                self.run_internal_mutation(shard, |mutation| mutation.update_union_access(shard, member)).await?;
+            }
+        }
+        Ok(())
+    }
+}
+
+fn plan_access(site: SiteId, headers: &[Header], member_index: usize) -> Option<UnionAccess> {
+    let registers = Vec::from_iter(headers.iter().map(|header| &header.attributes.common.ownership));
+    registers[member_index].plan_union_access(site, &registers)
+}
 
 impl Mutation<'_, '_> {
-    /// Adds that assignment to `plan`, if it gives a restricted member a new entry.
+    /// Adds that operation to `plan`, if it gives a restricted member a new entry.
     pub(super) fn keep_union_access(&mut self, plan: &mut Plan) -> CallResult<()> {
         if self.headers.iter().all(|header| header.union.is_none()) {
             return Ok(());
@@ -30,27 +72,34 @@ impl Mutation<'_, '_> {
         else {
             return Ok(());
         };
-        let partition = self.lock_partition(parent, NameHash::compute(&name))?;
-        let (shard, register) = (partition.shard, partition.header.attributes.common.ownership.clone());
-        let Some(union) = partition.union.clone() else { return Ok(()) };
-        let shown = self.lock_directory_ownership(shard, parent)?;
-        let mut others =
-            self.headers.iter().filter(|each| each.directory != parent && union.members.contains(&each.directory));
-        if shown == register.get_value()
-            || !others.any(|other| register.is_restricted_by(&other.header.attributes.common.ownership))
-        {
-            return Ok(());
-        }
-        let update = AttributeUpdate::restrict_member(&register, shown);
-        let (stamp, change) = (get_next_stamp(plan), Change::DirectoryAttributes(update));
-        let operation = Operation { inode: parent, stamp, touched_parents: [None; 2], change };
-        let delta = HeaderDelta::from_operation(&operation).expect("the operation sets directory attributes");
-        let ((_, header), home) = (self.lock_all_partitions(parent)?, self.state.shards.get_home_shard(parent));
-        write_directory_access_race(parent, &header, &delta, &mut |write| self.transaction.write(home, write));
-        // The scan finds out whether the members still differ.
-        let key = RowKey::UnionScan(union.get_representative()).encode();
-        self.transaction.write(home, Write::Put { key, value: encode(&NameHash::START) });
-        plan.operations.push(operation);
+        let (shard, stamp) = (self.lock_partition(parent, NameHash::compute(&name))?.shard, get_next_stamp(plan));
+        plan.operations.extend(self.create_access_operation(shard, parent, stamp)?);
         Ok(())
+    }
+
+    fn update_union_access(&mut self, shard: ShardId, member: Inode) -> CallResult<()> {
+        self.lock_all_partitions(member)?;
+        let (time, origin) = (self.transaction.get_timestamp(), self.service.store.site);
+        let stamp =
+            Stamp { timestamp: Timestamp { time, origin, sequence: Timestamp::FIRST_SEQUENCE }, wall_time: self.now };
+        let operations = Vec::from_iter(self.create_access_operation(shard, member, stamp)?);
+        Ok(self.apply_plan(&Plan { operations, ..Plan::default() })?)
+    }
+
+    /// `shard` has a partition of `member`.
+    fn create_access_operation(
+        &mut self,
+        shard: ShardId,
+        member: Inode,
+        stamp: Stamp,
+    ) -> CallResult<Option<Operation>> {
+        let Some(union) = self.lock_header(shard, member, LockMode::Shared)?.union.clone() else { return Ok(None) };
+        let headers =
+            union.members.iter().map(|&each| Ok(self.lock_header(shard, each, LockMode::Shared)?.header.clone()));
+        let headers = headers.collect::<CallResult<Vec<_>>>()?;
+        let index = union.members.iter().position(|&each| each == member);
+        let change =
+            index.and_then(|index| plan_access(self.service.store.site, &headers, index)).map(Change::UnionAccess);
+        Ok(change.map(|change| Operation { inode: member, stamp, touched_parents: [None; 2], change }))
     }
 }

@@ -19,6 +19,7 @@ use pandofs_protocol::{Call, DirectoryPage, ListDirectory, NameHash, Reply, Resp
 use pandofs_store::{ReadView, SessionId, StoreError};
 use pandofs_transport::ShardId;
 pub(crate) use partitions::PartitionReads;
+pub(crate) use peer::PeerRequest;
 
 use self::leased::LeaseReader;
 use self::point::PointReader;

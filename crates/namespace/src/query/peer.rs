@@ -4,6 +4,8 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures_util::future::{join_all, try_join_all};
+use pandofs_crdt::Call::KeepParent;
+use pandofs_crdt::Location;
 use pandofs_protocol::{Call, Credentials, Inode, ListDirectory, Reply, Request, Response};
 use pandofs_runtime::codec::{decode, encode};
 use pandofs_storage::{KeyRange, ScanLimit, TableSnapshot};
@@ -19,7 +21,7 @@ const SCAN_PAGE: ScanLimit = ScanLimit { row_count: 4096, byte_count: 1 << 20 };
 
 /// Each variant names the type of its reply.
 #[derive(Serialize, Deserialize)]
-pub(super) enum PeerRequest {
+pub(crate) enum PeerRequest {
     /// `Header`.
     ReadHeader(Inode),
     /// `TokenSecret`.
@@ -38,6 +40,10 @@ pub(super) enum PeerRequest {
     ScanConflicts(KeyRange),
     /// `()`.
     WaitForUnionScans,
+    /// `bool`: whether the directory is revived or deleted.
+    IsInactive(Inode),
+    /// `()`.
+    KeepParent(Location),
 }
 
 #[derive(Serialize, Deserialize)]
@@ -51,7 +57,7 @@ pub(super) struct RowPage {
 pub(super) type SnapshotParts = Vec<Option<(ShardId, SnapshotId)>>;
 
 impl NamespaceService {
-    pub(super) async fn call_peer<T: DeserializeOwned>(
+    pub(crate) async fn call_peer<T: DeserializeOwned>(
         &self,
         shard: ShardId,
         request: &PeerRequest,
@@ -80,6 +86,12 @@ impl NamespaceService {
             }
             PeerRequest::ReadPage(members, request) => encode_result(self.read_page(shard, &members, &request).await),
             PeerRequest::ScanConflicts(range) => encode_result(self.scan_conflicts(shard, range).await),
+            PeerRequest::IsInactive(directory) => {
+                encode_result(store.reads.read(shard, |_| Ok(self.state.is_inactive(shard, directory))).await)
+            }
+            PeerRequest::KeepParent(location) => {
+                encode_result(Box::pin(self.run_internal_call(shard, &KeepParent { location })).await.map(drop))
+            }
             PeerRequest::WaitForUnionScans => encode_result(self.wait_for_union_scans(shard).await),
         }
     }

@@ -182,9 +182,17 @@ impl HeaderDelta {
 
     /// What `operation` changes in the home header of its own inode.
     pub fn from_operation(operation: &Operation) -> Option<Self> {
-        let Change::DirectoryAttributes(update) = &operation.change else { return None };
-        let mut attributes = Box::<DirectoryAttributes>::default();
-        attributes.apply_update(operation.stamp, update);
+        let attributes = match &operation.change {
+            Change::File(_) | Change::Directory(_) => return None,
+            Change::DirectoryAttributes(update) => {
+                let mut attributes = Box::<DirectoryAttributes>::default();
+                attributes.apply_update(operation.stamp, update);
+                attributes
+            }
+            Change::UnionAccess(access) => {
+                Box::new(copy_ownership(&AccessRegister::from_union_access(operation.stamp.timestamp, access.clone())))
+            }
+        };
         Some(Self { attributes: Some(attributes), ..Self::default() })
     }
 

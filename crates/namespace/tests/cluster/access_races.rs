@@ -95,3 +95,26 @@ fn entry_that_is_added_to_a_private_union_stays_private_without_the_restricting_
         });
     }
 }
+
+#[test]
+fn member_keeps_the_last_restriction_of_one_that_has_left_its_union() {
+    for (split_threshold, last_mode) in [(4000, 0o700), (4000, 0o750), (4000, 0o755), (1, 0o700)] {
+        run_test(3, split_threshold, async |cluster, [p, q, _]| {
+            let own = p.make_directory_with_mode(ROOT, "d", 0o755).await.unwrap();
+            let other = q.make_directory_with_mode(ROOT, "d", 0o755).await.unwrap();
+            for name in ["a", "b"] {
+                p.make_directory(own, name).await.unwrap();
+            }
+            for mode in [0o700, last_mode] {
+                q.set_mode(other, mode).await.unwrap();
+                cluster.pull_operations(SiteId(0), &[SiteId(1)]).await;
+                cluster.simulation.sleep(Duration::from_secs(1)).await;
+                assert_eq!(p.get_attributes(own).await.unwrap().mode, mode);
+            }
+            q.remove(ROOT, "d", true).await.unwrap();
+            merge_sites(cluster).await;
+            assert_eq!(read_common_tree(cluster).await["d"].attributes.mode, last_mode);
+            assert_eq!(q.set_mode(own, 0o775).await.unwrap().mode, 0o775);
+        });
+    }
+}

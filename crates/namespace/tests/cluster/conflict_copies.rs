@@ -1,5 +1,6 @@
 //! The access, location and number of conflict copies.
 
+use pandofs_crdt::MAX_INHERITING_COPY_COUNT;
 use pandofs_protocol::{Call, Inode, XattrMode};
 use pandofs_transport::SiteId;
 
@@ -100,4 +101,20 @@ fn racing_link_saves_a_deleted_version_of_a_file_with_many_links() {
             assert_eq!(tree.values().any(|node| node.content.as_deref() == Some("saved")), saving_count > 0);
         });
     }
+}
+
+#[test]
+fn chmod_reaches_more_pinned_copies_than_one_transaction_changes() {
+    run_test(5, 4000, async |cluster, [p, _, _]| {
+        let file = p.create_file(ROOT, "f", "").await.unwrap();
+        merge_sites(cluster).await;
+        add_versions(cluster, file, 2 * MAX_INHERITING_COPY_COUNT + 1).await;
+        p.rename((ROOT, "f"), (ROOT, "g")).await.unwrap();
+        for mode in [0o600, 0o660] {
+            p.set_mode(file, mode).await.unwrap();
+            merge_sites(cluster).await;
+            let tree = read_common_tree(cluster).await;
+            assert!(tree.values().all(|node| node.content.is_none() || node.attributes.mode == mode));
+        }
+    });
 }

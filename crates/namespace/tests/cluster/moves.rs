@@ -244,3 +244,25 @@ fn calls_see_the_merged_rows_that_are_deferred() {
         assert_eq!(read_common_tree(&cluster).await.len(), 1 + 6 + 1);
     });
 }
+
+#[test]
+fn write_makes_a_revived_directory_live_on_any_shard() {
+    crate::unions::run_test(1, 4000, async |cluster, [p, q, _]| {
+        let mut pairs = Vec::new();
+        for index in 0..8 {
+            let file = p.create_file(Inode::ROOT, &format!("f{index}"), "").await.unwrap();
+            pairs.push((p.make_directory(Inode::ROOT, &format!("d{index}")).await.unwrap(), file));
+        }
+        cluster.pull_operations(SiteId(1), &[SiteId(0)]).await;
+        for (index, &(directory, _)) in pairs.iter().enumerate() {
+            p.rename((Inode::ROOT, &format!("f{index}")), (directory, "f")).await.unwrap();
+            q.remove(Inode::ROOT, &format!("d{index}"), true).await.unwrap();
+        }
+        merge_sites(cluster).await;
+        assert_eq!(p.list_conflicts().await.len(), pairs.len());
+        for (_, file) in pairs {
+            p.write_file(file, "edit").await.unwrap();
+        }
+        assert_eq!(p.list_conflicts().await, []);
+    });
+}

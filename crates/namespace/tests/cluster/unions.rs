@@ -467,3 +467,18 @@ fn member_in_use_at_one_site_is_not_purged_at_another() {
         assert_eq!(Vec::from_iter(read_tree(&p).await.keys()), ["", "d", "d/20"]);
     });
 }
+
+#[test]
+fn directories_of_root_unite_although_a_merge_precedes_one_chown() {
+    run_test(1, 4000, async |cluster, [p, q, _]| {
+        let changes = || AttributeChanges { uid: Some(7), ..Default::default() };
+        let older = p.make_directory_with_mode(ROOT, "d", 0o700).await.unwrap();
+        let newer = q.make_directory_with_mode(ROOT, "d", 0o700).await.unwrap();
+        p.set_attributes(older, changes()).await.unwrap();
+        cluster.pull_operations(Q, &[P]).await;
+        q.set_attributes(newer, changes()).await.unwrap();
+        merge_sites(cluster).await;
+        assert_eq!(list_names(&p, ROOT).await, ["d"]);
+        assert_eq!(p.get_attributes(older).await.unwrap().uid, 7);
+    });
+}

@@ -7,3 +7,5 @@ Found by a model tester.
 - **Fix.** A handle for execution keeps its version, and new opens get another kernel node.
 - **Cost.** The kernel does not cache the name of a running program. Handles that shared its bytes stay on that version too.
 - **Test.** `tests/cases/running_program_is_overwritten.py`.
+- **Open.** `tests/cases/running_program_freezes_readers.py` shows such a handle, and fails. It shares the kernel's pages with the program, and
+  FUSE cannot move an open handle to another inode. Refusing the write with `ETXTBSY` would need a registration at each `execve`, and was not built.

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """A process has a result file open and mapped. Another mount overwrites the file, closes it and creates a marker. The process
-sees the marker, and reads the mapping, then the file by sendfile and splice. Control: it calls fstat first.
-Right outcome: all three give the new bytes."""
+sees the marker, and reads the mapping, then the file by sendfile, splice and copy_file_range. Control: it calls fstat first.
+Right outcome: all four give the new bytes."""
 
 import mmap
 import os
@@ -25,6 +25,9 @@ def check_bytes(work_directory: Path) -> Result:
     contents = {"mapping": mapping[:]}
     contents["sendfile"] = os.read(pipe_output, os.sendfile(pipe_input, descriptor, 0, 3))
     contents["splice"] = os.read(pipe_output, os.splice(descriptor, pipe_input, 3, offset_src=0))
+    with (first / "copy").open("wb") as copy:
+        os.copy_file_range(descriptor, copy.fileno(), 3, 0)
+    contents["copy_file_range"] = (first / "copy").read_bytes()
     return Result(set(contents.values()) == {b"new"}, f"contents={contents}")
 
 

@@ -159,6 +159,7 @@ impl Context {
             return Err(error.into());
         }
         let fills_cache = !file.is_direct && flags.0 & libc::O_DIRECT == 0;
+        drop(file.node.cached_write_lock.lock().await);
         let data =
             self.use_file(&file).read_bytes(offset, length as usize, fills_cache).await.inspect_err(|&error| {
                 if u64::from(length) <= PAGE_BYTES {
@@ -209,12 +210,18 @@ impl Context {
         }
         node.record_size_request(self.thread_id);
         node.longer_content.take();
+        let guard = if file.is_direct { None } else { Some(node.cached_write_lock.lock().await) };
         let call = SystemCall::read(&self.mount, self.thread_id).await;
         let mut has_further_part = false;
-        if call.and_then(|call| call.get_append_flag()).unwrap_or(flags.0 & libc::O_APPEND != 0) {
+        let is_append = call.and_then(|call| call.get_append_flag()).unwrap_or(flags.0 & libc::O_APPEND != 0);
+        if is_append {
             has_further_part = self.append_part(&file, offset, &data, flags, call).await?;
         } else {
             self.use_file(&file).write_at(offset, &data).await?;
+        }
+        drop(guard);
+        if is_append && !file.is_direct && self.use_file(&file).commit_for_followers().await {
+            let _ = self.client.get_runtime().run_with_timeout(LOCKED_PAGE_TIMEOUT, node.wait_for_invalidation()).await;
         }
         node.has_pages.set(true);
         if file.is_direct {
@@ -262,13 +269,6 @@ impl Context {
         let has_further_part = remaining.is_some_and(|remaining| remaining > 0);
         if has_further_part {
             file.expect_further_part();
-        }
-        if !file.is_direct && self.use_file(file).commit_for_followers().await {
-            let _ = self
-                .client
-                .get_runtime()
-                .run_with_timeout(LOCKED_PAGE_TIMEOUT, file.node.wait_for_invalidation())
-                .await;
         }
         Ok(has_further_part)
     }

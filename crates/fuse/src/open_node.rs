@@ -12,7 +12,7 @@ use std::time::Duration;
 
 use pandofs_client::{Error, Inode, PageCache, Snapshot};
 use pandofs_runtime::LocalBoxFuture;
-use tokio::sync::{RwLock, watch};
+use tokio::sync::{Mutex, RwLock, watch};
 
 use crate::context::MountState;
 use crate::files::OpenFile;
@@ -65,6 +65,10 @@ pub(crate) struct OpenNode {
     pub has_pages: Cell<bool>,
     /// Held shared by write-backs. It is fair, so a writer waits only for those that have started.
     pub write_back_lock: RwLock<()>,
+    /// Held until the client has a cached write. The kernel can drop its pages meanwhile, and must not get the old bytes again.
+    pub cached_write_lock: Mutex<()>,
+    /// Whether the kernel has ignored a new mode or owner.
+    has_outdated_ownership: Cell<bool>,
     /// Counts the write-backs, and the releases of mappable handles.
     pub write_back_count: Cell<u64>,
     /// The kernel holds back the write-back of a file while it waits for its truncation.
@@ -89,6 +93,8 @@ impl OpenNode {
             completed_count: watch::Sender::new(0),
             has_pages: Cell::new(false),
             write_back_lock: RwLock::new(()),
+            cached_write_lock: Mutex::new(()),
+            has_outdated_ownership: Cell::new(false),
             write_back_count: Cell::new(0),
             truncation_lock: RwLock::new(()),
             failed_page: Cell::new(None),
@@ -124,7 +130,12 @@ impl OpenNode {
             sole_size: (is_deferrable && requests.running_count == 0).then(|| file.get_size()),
             ..requests
         });
+        let ownership = file.get_known_attributes().get_ownership();
         let output = request.await;
+        if self.is_being_invalidated() && ownership != file.get_known_attributes().get_ownership() {
+            self.has_outdated_ownership.set(true);
+            file.node.clone().start_invalidation(0, file.get_size());
+        }
         let is_deferred = self.deferred_until.get().is_some() && self.size_requests.get().sole_size.is_some();
         self.size_requests.update(|requests| SizeRequests {
             running_count: requests.running_count - 1,
@@ -164,8 +175,9 @@ impl OpenNode {
 
     async fn lower_size(self: &Rc<Self>) {
         let (size, max_size) = (self.find_handle(|_| true).map(|file| file.get_size()), self.max_size.get());
+        let is_outdated = self.has_outdated_ownership.take() || size.is_some_and(|size| size < max_size);
         // The reply to a running truncation has the size.
-        if let Some(size) = size.filter(|&size| size < max_size && self.truncation_lock.try_write().is_ok()) {
+        if let Some(size) = size.filter(|_| is_outdated && self.truncation_lock.try_write().is_ok()) {
             self.reset_size(size);
             if !self.mount.send_size(self).await {
                 self.record_size(max_size);
@@ -220,6 +232,7 @@ impl PageCache for OpenNode {
         self.requested_count.update(|count| count + 1);
         self.queued_invalidation.update(|queued| Some(queued.map_or(offset, |queued| queued.min(offset))));
         self.target_size.set_size(size);
+        self.record_size(size);
         if !is_running {
             let (requests, now) = (self.size_requests.get(), self.mount.client.get_runtime().get_monotonic_time());
             let is_alone = requests.last_time > requests.other_time + REPLY_TIME;

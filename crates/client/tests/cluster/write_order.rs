@@ -310,3 +310,18 @@ fn a_commit_with_the_thread_id_of_a_running_append_waits_for_it() {
         });
     }
 }
+
+#[test]
+fn a_full_edit_log_does_not_separate_the_parts_of_an_append() {
+    run_test(9, async |fixture| {
+        let (client, other) = (fixture.create_client(AUSTIN), fixture.create_client(AUSTIN));
+        client.write_file(b"log", b"-").await.unwrap();
+        let file = open_path(&client, "log", OpenOptions::WRITE).await;
+        for _ in 0..u16::MAX {
+            file.write_at(0, b"-").await.unwrap();
+        }
+        file.append_part(b"(", true).await.and(file.append_part(b")", false).await).unwrap();
+        file.append(b"next").await.unwrap();
+        assert_eq!(other.read_file(b"log").await.unwrap(), "-()");
+    });
+}

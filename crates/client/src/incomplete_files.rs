@@ -107,10 +107,8 @@ impl Client {
         let (mut files, mut paths, site_count) =
             (Vec::new(), SubtreePaths::new(directory), self.list_site_names().await?.len());
         for shard in self.get_router().layout.list_shards() {
-            files.extend(
-                self.list_shard_files(shard, (0..).map(SiteId).take(site_count), &mut paths, &[self.get_site()])
-                    .await?,
-            );
+            let pending = self.list_pending_files(shard, (0..).map(SiteId).take(site_count)).await?;
+            files.extend(self.list_shard_files(pending, &mut paths, &[self.get_site()]).await?);
         }
         for file in &files {
             paths.load_path(self, file.parent).await?;
@@ -192,16 +190,15 @@ impl Client {
         Ok(self.shared.chunks.read_range(&version.manifest, offset, length).await?)
     }
 
-    /// The files of `shard` with a link in the subtree of `paths`, and with data that none of `holders` has.
+    /// Those of `pending` with a link in the subtree of `paths`, and with data that none of `holders` has.
     pub(crate) async fn list_shard_files(
         &self,
-        shard: ShardId,
-        origins: impl Iterator<Item = SiteId>,
+        pending: BTreeSet<PendingFile>,
         paths: &mut SubtreePaths,
         holders: &[SiteId],
     ) -> Result<Vec<IncompleteFile>, Error> {
         let mut candidates = BTreeMap::new();
-        for PendingFile { inode, source, parent, other_links } in self.list_pending_files(shard, origins).await? {
+        for PendingFile { inode, source, parent, other_links } in pending {
             let parents = Vec::from_iter([parent].into_iter().chain(other_links.iter().map(|link| link.parent)));
             for &parent in &parents {
                 paths.load_path(self, parent).await?;
@@ -228,7 +225,7 @@ impl Client {
     }
 
     /// This site as an origin stands for the files with data of which it has lost all replicas.
-    async fn list_pending_files(
+    pub(crate) async fn list_pending_files(
         &self,
         shard: ShardId,
         origins: impl Iterator<Item = SiteId>,

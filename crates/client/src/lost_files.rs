@@ -136,7 +136,12 @@ impl Client {
         let (mut files, mut paths) = (Vec::new(), SubtreePaths::new(Inode::ROOT));
         for shard in router.layout.list_shards() {
             let origins = router.layout.list_sites().filter(|&origin| origin != self.get_site());
-            files.extend(self.list_shard_files(shard, origins, &mut paths, survivors).await?);
+            let mut pending = self.list_pending_files(shard, origins).await?;
+            // This site has skipped a hidden version that the concurrent rename of another survivor keeps visible.
+            for client in &site_clients[1..] {
+                pending.extend(client.list_pending_files(shard, retirements.iter().map(|each| each.site)).await?);
+            }
+            files.extend(self.list_shard_files(pending, &mut paths, survivors).await?);
         }
         let is_first_fill = !progress.has_filled_lost_and_found.get();
         if files.is_empty() && !is_first_fill {

@@ -150,44 +150,59 @@ impl MountControl {
     }
 }
 
+pub(crate) fn is_control_ioctl(number: u32) -> bool {
+    matches!(number, RUN_COMMAND | READ_REPLY)
+}
+
 impl Context {
-    /// Returns the output of the `ioctl`.
-    pub async fn serve_ioctl(&self, handle: FileHandle, number: u32, input: &[u8]) -> Result<Bytes, Failure> {
-        let directory = self.mount.directories.get(handle)?;
-        match number {
-            RUN_COMMAND => {
-                let reply = match decode_command(input).ok_or(Errno::EINVAL)? {
-                    Command::ListConflicts => encode(&self.list_conflicts(directory.inode).await?),
-                    Command::GetChangeToken { name } => {
-                        encode(&ChangeToken::from(self.client.lookup(directory.inode, &name).await?))
-                    }
-                    Command::RemoveUnchangedFile { .. } if self.mount.is_read_only => return Err(Errno::EROFS.into()),
-                    Command::RemoveUnchangedFile { name, expected } => {
-                        encode(&self.client.remove_unchanged_file(directory.inode, &name, expected).await?)
-                    }
-                    Command::ListIncompleteFiles => encode(&self.list_incomplete_files(directory.inode).await?),
-                    Command::OpenLastCompleteVersion { name } => {
-                        encode(&self.open_last_complete_version(&directory, &name).await?)
-                    }
-                    Command::ReadOpenedVersion { offset } => {
-                        let version = directory.opened_version.borrow().clone().ok_or(Errno::EBADF)?;
-                        encode(&self.client.read_earlier_version(&version, offset, VERSION_READ_BYTES).await?)
-                    }
-                    Command::WaitForReplication { site_names, timeout } => {
-                        self.client.sync_earlier_edits().await?;
-                        encode(&self.wait_for_replication(&site_names, timeout.min(MAX_SYNC_TIMEOUT)).await)
-                    }
-                };
-                directory.unread_reply.replace(reply);
-                Ok(Bytes::new())
-            }
-            READ_REPLY => {
-                let mut reply = directory.unread_reply.borrow_mut();
-                let length = reply.len().min(BUFFER_BYTES);
-                Ok(reply.split_to(length))
-            }
-            _ => Err(Errno::ENOTTY.into()),
+    /// Returns the output of the `ioctl`, for which [`is_control_ioctl`] holds.
+    pub async fn serve_ioctl(
+        &self,
+        handle: FileHandle,
+        is_directory: bool,
+        number: u32,
+        input: &[u8],
+    ) -> Result<Bytes, Failure> {
+        let directory = is_directory.then(|| self.mount.directories.get(handle)).transpose()?;
+        let unread_reply = match &directory {
+            Some(directory) => &directory.unread_reply,
+            None => &self.mount.files.get(handle)?.unread_reply,
+        };
+        if number == RUN_COMMAND {
+            let command = decode_command(input).ok_or(Errno::EINVAL)?;
+            unread_reply.replace(self.run_command(command, directory.as_deref()).await?);
+            return Ok(Bytes::new());
         }
+        let mut reply = unread_reply.borrow_mut();
+        let length = reply.len().min(BUFFER_BYTES);
+        Ok(reply.split_to(length))
+    }
+
+    /// `directory` is `None` for the handle of a file.
+    async fn run_command(&self, command: Command, directory: Option<&OpenDirectory>) -> Result<Bytes, Failure> {
+        let directory = directory.ok_or(Errno::ENOTTY);
+        Ok(match command {
+            Command::ListConflicts => encode(&self.list_conflicts(directory?.inode).await?),
+            Command::GetChangeToken { name } => {
+                encode(&ChangeToken::from(self.client.lookup(directory?.inode, &name).await?))
+            }
+            Command::RemoveUnchangedFile { .. } if self.mount.is_read_only => return Err(Errno::EROFS.into()),
+            Command::RemoveUnchangedFile { name, expected } => {
+                encode(&self.client.remove_unchanged_file(directory?.inode, &name, expected).await?)
+            }
+            Command::ListIncompleteFiles => encode(&self.list_incomplete_files(directory?.inode).await?),
+            Command::OpenLastCompleteVersion { name } => {
+                encode(&self.open_last_complete_version(directory?, &name).await?)
+            }
+            Command::ReadOpenedVersion { offset } => {
+                let version = directory?.opened_version.borrow().clone().ok_or(Errno::EBADF)?;
+                encode(&self.client.read_earlier_version(&version, offset, VERSION_READ_BYTES).await?)
+            }
+            Command::WaitForReplication { site_names, timeout } => {
+                self.client.sync_earlier_edits().await?;
+                encode(&self.wait_for_replication(&site_names, timeout.min(MAX_SYNC_TIMEOUT)).await)
+            }
+        })
     }
 
     async fn list_conflicts(&self, directory: Inode) -> Result<SubtreeConflicts, Failure> {

@@ -5,7 +5,7 @@
 //! be mapped anyway, and its offsets are only guesses. One for reading and writing must not be mapped while another mount
 //! has claimed the file.
 
-use std::cell::Cell;
+use std::cell::{Cell, RefCell};
 use std::ops::Deref;
 use std::rc::Rc;
 use std::time::Duration;
@@ -38,6 +38,7 @@ pub(crate) struct OpenFile {
     file: File,
     pub node: Rc<OpenNode>,
     pub opener: ThreadId,
+    pub unread_reply: RefCell<Bytes>,
     /// Whether the handle bypasses the page cache. If not, the kernel keeps pages locked while it waits for a write, and
     /// waiting for their invalidation would deadlock.
     is_direct: bool,
@@ -122,6 +123,7 @@ impl Context {
             is_direct,
             is_mappable,
             closer: Cell::new(None),
+            unread_reply: RefCell::default(),
             killed_edit_number: Cell::new(None),
             awaits_permission_check: Cell::new(false),
             append_parts: AppendParts::default(),

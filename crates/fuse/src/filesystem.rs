@@ -18,6 +18,7 @@ use pandofs_client::LockOwner::{Fcntl, Flock};
 use pandofs_client::LockRange;
 
 use crate::adapter::{Adapter, Caller};
+use crate::control::is_control_ioctl;
 use crate::convert::{copy_name, is_plain_read, to_file_kind, to_file_lock};
 use crate::negotiation::configure_kernel;
 use crate::reply::Deferred;
@@ -392,12 +393,13 @@ impl Filesystem for Adapter {
         _: u32,
         reply: ReplyIoctl,
     ) {
-        if !flags.contains(IoctlFlags::FUSE_IOCTL_DIR) {
+        let is_directory = flags.contains(IoctlFlags::FUSE_IOCTL_DIR);
+        if !is_control_ioctl(number) {
             return reply.error(Errno::ENOTTY);
         }
         let input = input.to_vec();
         self.serve_cancellable_request(Caller::with_groups(request), reply, async move |context| {
-            context.serve_ioctl(handle, number, &input).await
+            context.serve_ioctl(handle, is_directory, number, &input).await
         });
     }
 }

@@ -30,23 +30,28 @@ pub fn to_path(bytes: &[u8]) -> &Path {
     Path::new(OsStr::from_bytes(bytes))
 }
 
+pub fn open_for_any_access(path: &Path) -> io::Result<File> {
+    File::open(path).or_else(|_| File::options().write(true).open(path))
+}
+
 impl MountedPath {
     /// Follows a symbolic link to a directory only if `argument` ends with a slash.
     pub fn open(argument: &Path) -> Result<Self> {
-        Self::open_with(argument, |directory| File::open(directory))
+        Self::open_with(argument, |_, directory| File::open(directory))
     }
 
-    /// Like [`Self::open`], for a command that concerns the whole mount, and so can use any readable ancestor on it.
+    /// Like [`Self::open`], for a command that concerns the whole mount, and so can use any readable ancestor on it,
+    /// or a regular file.
     pub fn open_mount(argument: &Path) -> Result<Self> {
-        Self::open_with(argument, |directory| {
+        Self::open_with(argument, |path, directory| {
             let device = directory.metadata()?.dev();
             let is_on_mount = |path: &&Path| path.metadata().is_ok_and(|metadata| metadata.dev() == device);
             let ancestor = directory.ancestors().take_while(is_on_mount).find_map(|path| File::open(path).ok());
-            ancestor.map_or_else(|| File::open(directory), Ok)
+            ancestor.map_or_else(|| if path.is_file() { open_for_any_access(path) } else { File::open(directory) }, Ok)
         })
     }
 
-    fn open_with(argument: &Path, open_directory: fn(&Path) -> io::Result<File>) -> Result<Self> {
+    fn open_with(argument: &Path, open_control: fn(&Path, &Path) -> io::Result<File>) -> Result<Self> {
         let locate = || -> io::Result<_> {
             let absolute = std::path::absolute(argument)?;
             match (absolute.symlink_metadata()?.is_dir(), absolute.parent(), absolute.file_name()) {
@@ -60,7 +65,8 @@ impl MountedPath {
             }
             _ => anyhow::Error::new(error).context(format!("cannot access {argument:?}")),
         })?;
-        let control = MountControl(open_directory(&directory).with_context(|| format!("cannot open {directory:?}"))?);
+        let control =
+            MountControl(open_control(&path, &directory).with_context(|| format!("cannot open {directory:?}"))?);
         Ok(Self { path, directory, control })
     }
 

@@ -6,11 +6,12 @@
 //!
 //! If all sites that had merged a final cut are lost before they have relayed it, the next retirement revokes that cut.
 
+use std::pin::pin;
 use std::rc::Rc;
 use std::time::Duration;
 
 use futures_util::StreamExt;
-use futures_util::future::try_join_all;
+use futures_util::future::{pending, select, try_join_all};
 use futures_util::stream::FuturesUnordered;
 use pandofs_transport::{Service, ShardId, ShardRouter, SiteId};
 use serde::{Deserialize, Serialize};
@@ -126,7 +127,15 @@ pub struct RetireRequest {
 
 /// The sites that no site that answers within `timeout` has retired. It does not wait for those that are retired.
 pub async fn list_active_sites(router: &Rc<ShardRouter>, timeout: Duration) -> Vec<SiteId> {
-    let query_site = async |site| (site, get_site_position(router, site, timeout).await);
+    let query_site = async |site| {
+        // A new process searches the cluster file slowly, and most of its nodes can have been removed.
+        let refresh_map = async {
+            router.runtime.sleep(timeout / 4).await;
+            router.membership.refresh_map(site).await;
+            pending().await
+        };
+        (site, select(pin!(get_site_position(router, site, timeout)), pin!(refresh_map)).await.factor_first().0)
+    };
     let mut queries: FuturesUnordered<_> = router.layout.list_sites().map(query_site).collect();
     let (mut active_sites, mut finished_sites) = (Vec::from_iter(router.layout.list_sites()), Vec::new());
     while active_sites.iter().any(|site| !finished_sites.contains(site))

@@ -1,6 +1,6 @@
 //! `pandofs sync`.
 
-use std::fs::File;
+use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
 use std::rc::Rc;
 use std::time::Duration;
@@ -20,7 +20,7 @@ use pandofs_transport::{ShardRouter, SiteId};
 
 use super::add_site::describe_unimported_sites;
 use crate::arguments::{load_cluster, parse_seconds};
-use crate::mounted_path::MountedPath;
+use crate::mounted_path::{MountedPath, open_for_any_access};
 
 const PROGRESS_INTERVAL: Duration = Duration::from_secs(1);
 
@@ -57,8 +57,11 @@ impl SyncCommand {
     fn sync_mount(&self, path: &Path) -> Result<()> {
         let mounted = MountedPath::open_mount(&path.canonicalize().unwrap_or_else(|_| path.into()))?;
         if mounted.path.is_file() {
-            let file = File::open(path).or_else(|_| File::options().write(true).open(path));
-            file.and_then(|file| file.sync_all()).with_context(|| format!("cannot save {path:?}"))?;
+            match open_for_any_access(path) {
+                // The mount saves its earlier edits anyway. Only the errors of that file are not reported.
+                Err(error) if error.kind() == ErrorKind::PermissionDenied => {}
+                file => file.and_then(|file| file.sync_all()).with_context(|| format!("cannot save {path:?}"))?,
+            }
         }
         tracing::info!(target: "progress", "waiting for the other sites");
         let result = mounted.query_mount(|mount| mount.wait_for_replication(self.site_names.clone(), self.timeout))?;

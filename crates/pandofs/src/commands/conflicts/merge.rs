@@ -131,7 +131,7 @@ pub fn report_action(action: &str, path: &Path, target: Option<&Path>) -> Result
 }
 
 /// Whether a user who may not list or search the directory `source`, or delete the entries of others in it, may do so in
-/// `target`. The owner of `target` needs only the first two.
+/// `target`. Root as the owner of `target` needs only the first two.
 fn widens_access(source: &Metadata, target: &Metadata) -> bool {
     let get_bits = |metadata: &Metadata, shift: u32| {
         let is_sticky = metadata.mode() & 0o1000 != 0;
@@ -143,14 +143,21 @@ fn widens_access(source: &Metadata, target: &Metadata) -> bool {
         false => (group_bits & other_bits, group_bits & other_bits),
     };
     // The owner of `target` counts as a member of its group.
-    let adds_owner = source.uid() != target.uid() && allowed_group_bits & 0o5 != 0o5;
+    let owner_bits = if target.uid() == 0 { 0o5 } else { 0o7 };
+    let adds_owner = source.uid() != target.uid() && owner_bits & !allowed_group_bits != 0;
     adds_owner || get_bits(target, 3) & !allowed_group_bits != 0 || get_bits(target, 0) & !allowed_other_bits != 0
 }
 
-/// Compares the type, mode, bytes and extended attributes, but not the owner or the times.
+/// Compares the type, mode, bytes and extended attributes, but not the times. The owners can differ if each can read both.
 fn are_identical(first: &Path, first_metadata: &Metadata, second: &Path, second_metadata: &Metadata) -> Result<bool> {
     let get_summary = |metadata: &Metadata| (metadata.mode(), metadata.size(), metadata.rdev());
-    Ok(if get_summary(first_metadata) != get_summary(second_metadata) {
+    let read_bits = match (first_metadata.uid() == second_metadata.uid(), first_metadata.gid() == second_metadata.gid())
+    {
+        (true, true) => 0,
+        (false, true) => 0o040,
+        (_, false) => 0o044,
+    };
+    Ok(if get_summary(first_metadata) != get_summary(second_metadata) || read_bits & !first_metadata.mode() != 0 {
         false
     } else if first_metadata.is_file() {
         read_xattrs(first)? == read_xattrs(second)? && have_equal_bytes(first, second)?

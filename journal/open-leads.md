@@ -18,6 +18,5 @@ Model testers noted these from reading the code, or saw them once. Each still ha
 | Checkers | One history had refusals only after 19.6 s in a split site, and one `ESTALE` from `open` of a conflict copy |
 | Checkers | A write with a quorum took 8.9 s under link faults, with a debug build. The default seed of `random_changes_survive_sync` deletes no path for good |
 | File data | The audit skips versions beyond the complete position |
-| Retirement | If only the empty creation of a rewrite had arrived, the file stays empty and is not reported (seen once) |
 | Nodes | A node of the cluster file that never starts keeps a new site from forming. A leader whose log writes take 2 to 3 s is not replaced |
 | Mounts | `fchmod` of a FIFO that another mount has removed gives `ESTALE` after the purge (seen once) |

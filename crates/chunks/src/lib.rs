@@ -13,6 +13,7 @@ mod cache;
 mod chunk;
 mod client;
 mod collector;
+mod comparison;
 mod editor;
 mod error;
 mod fence;

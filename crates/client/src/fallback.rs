@@ -20,8 +20,6 @@ use crate::{Client, Error};
 const PROBE_CONCURRENCY: usize = 32;
 /// A mount commits the output of a running program at least every 5 s, so an older version was a result of its own.
 const MAX_FRAGMENT_TIME: Duration = Duration::from_secs(10);
-/// What is compared at each end of a version.
-const SAMPLE_BYTES: u64 = 4096;
 
 /// Content of which some site holds all data.
 #[derive(Clone, Debug)]
@@ -190,21 +188,11 @@ impl Client {
         Ok(None)
     }
 
-    /// Whether `later` appears to be `earlier` with bytes appended, or with holes filled.
+    /// Whether `later` is `earlier` with bytes appended, or with holes filled.
     pub(crate) async fn is_earlier_stage(&self, earlier: &Manifest, later: &Manifest) -> Result<bool, Error> {
         let size = earlier.get_size();
-        if size >= later.get_size() {
-            return Ok(size == later.get_size() && earlier.get_allocated_bytes() < later.get_allocated_bytes());
-        }
-        let (chunks, length) = (&self.shared.chunks, size.min(SAMPLE_BYTES));
-        for offset in [0, size - length] {
-            if chunks.read_range(earlier, offset, length as usize).await?
-                != chunks.read_range(later, offset, length as usize).await?
-            {
-                return Ok(false);
-            }
-        }
-        Ok(true)
+        let has_grown = (size, earlier.get_allocated_bytes()) < (later.get_size(), later.get_allocated_bytes());
+        Ok(has_grown && self.shared.chunks.contains_content(later, earlier).await?)
     }
 
     /// Each candidate has the fields of a [`CompleteVersion`].

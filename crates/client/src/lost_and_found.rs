@@ -5,8 +5,10 @@
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 use bytes::Bytes;
+use futures_util::future::OptionFuture;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use pandofs_chunks::Manifest;
 use pandofs_progress::Retirement;
@@ -22,11 +24,15 @@ use crate::{AccessMask, AttributeChanges, Client, Error, FileKind, Inode};
 
 /// The former directories may have been private.
 const DIRECTORY_MODE: u16 = 0o700;
+/// The time for which sites keep a version whose rewrite can be under way.
+const REWRITE_TIME: Duration = Duration::from_secs(30);
 
 struct Candidate<'a> {
     inode: Inode,
     version: &'a DisplacedVersion,
     displaced_at: u64,
+    /// If not, it is saved only if its path has what can be the start of a rewrite.
+    precedes_loss: bool,
 }
 
 impl Client {
@@ -46,7 +52,7 @@ impl Client {
     /// writes also include those that users of the survivors have deleted or overwritten.
     pub(crate) async fn fill_lost_and_found(
         &self,
-        site: SiteId,
+        &Retirement { site, cut, .. }: &Retirement,
         files: &[IncompleteFile],
         fallbacks: &[Fallback],
         site_clients: &[Client],
@@ -58,11 +64,8 @@ impl Client {
         if includes_displaced && !history.versions.is_empty() {
             loss_times.extend(self.list_displaced_losses(site, &history, site_clients).await?);
         }
-        if loss_times.is_empty() {
-            return Ok(());
-        }
         history.load_placements(self, []).await?;
-        let mut candidates = self.list_predecessors(&history, loss_times, site_clients).await?;
+        let mut candidates = self.list_predecessors(&history, loss_times, cut, site_clients).await?;
         let mut restored = BTreeMap::<Inode, Vec<&Manifest>>::new();
         let mut restored_occupants = BTreeSet::new();
         for (file, fallback) in files.iter().zip(fallbacks) {
@@ -141,17 +144,23 @@ impl Client {
     }
 
     /// The complete versions in `history` that were current at a lost write: at one of `loss_times`, or at that of another
-    /// such version that is incomplete.
+    /// such version that is incomplete. Also those that were displaced just before `cut`.
     async fn list_predecessors<'a>(
         &self,
         history: &'a History,
         mut loss_times: BTreeSet<u64>,
+        cut: u64,
         site_clients: &[Client],
     ) -> Result<Vec<Candidate<'a>>, Error> {
         let mut candidates = Vec::new();
         for &inode in history.versions.keys() {
             let versions = history.list_versions([inode]).into_iter();
-            candidates.extend(versions.map(|(version, time)| Candidate { inode, version, displaced_at: *time }));
+            candidates.extend(versions.map(|(version, time)| Candidate {
+                inode,
+                version,
+                displaced_at: *time,
+                precedes_loss: false,
+            }));
         }
         candidates.sort_by_key(|candidate| Reverse(candidate.displaced_at));
         let holders = Vec::from_iter(site_clients.iter().map(Client::get_site));
@@ -166,8 +175,10 @@ impl Client {
                 if is_lost {
                     loss_times.insert(written_at);
                 } else {
-                    complete.push(candidate);
+                    complete.push(Candidate { precedes_loss: true, ..candidate });
                 }
+            } else if !is_lost && cut.saturating_sub(candidate.displaced_at) < REWRITE_TIME.as_nanos() as u64 {
+                complete.push(candidate);
             }
         }
         Ok(complete)
@@ -181,7 +192,7 @@ impl Client {
         restored: Option<&Vec<&Manifest>>,
         history: &History,
     ) -> Result<Option<(Bytes, Bytes)>, Error> {
-        let &Candidate { inode, version, displaced_at } = candidate;
+        let &Candidate { inode, version, displaced_at, precedes_loss } = candidate;
         let mut current = None;
         if restored.is_none() {
             let file = ignore_inaccessible(self.fetch_file(inode, AccessMask::READ, false).await)?;
@@ -206,7 +217,24 @@ impl Client {
         let mut ancestors = ignore_inaccessible(self.get_path(start).await)?.unwrap_or_default();
         ancestors.extend(components);
         ancestors.truncate(MAX_DIRECTORY_DEPTH - 2);
-        Ok(Some((join_path(&ancestors, b""), name)))
+        let is_needed = precedes_loss
+            || restored.is_none() && self.has_smaller_successor(&join_path(&ancestors, &name), &earlier).await?;
+        Ok(is_needed.then(|| (join_path(&ancestors, b""), name)))
+    }
+
+    async fn has_smaller_successor(&self, path: &[u8], earlier: &Manifest) -> Result<bool, Error> {
+        let (mut inode, mut kind) = (Inode::ROOT, FileKind::Directory);
+        for name in path.split(|&byte| byte == b'/').filter(|name| !name.is_empty()) {
+            let lookup = OptionFuture::from((kind == FileKind::Directory).then(|| self.lookup_entry(inode, name)));
+            let Some(entry) = ignore_inaccessible(lookup.await.transpose())?.flatten() else { return Ok(false) };
+            (inode, kind) = (entry.inode, entry.kind);
+        }
+        if kind == FileKind::Regular
+            && let Some(file) = ignore_inaccessible(self.fetch_file(inode, AccessMask::READ, false).await)?
+        {
+            return Ok(Manifest::decode(file.content.manifest)?.get_allocated_bytes() < earlier.get_allocated_bytes());
+        }
+        Ok(false)
     }
 
     async fn create_lost_and_found(&self, site: SiteId) -> Result<String, RecoveryError> {

@@ -157,7 +157,7 @@ impl Client {
         }
         // This comes first, because a restored file no longer shows when its write was lost.
         for retirement in retirements {
-            self.fill_lost_and_found(retirement.site, &files, &fallbacks, &site_clients, is_first_fill).await?;
+            self.fill_lost_and_found(retirement, &files, &fallbacks, &site_clients, is_first_fill).await?;
         }
         progress.has_filled_lost_and_found.set(true);
         let restore_file = async |(file, fallback): (&IncompleteFile, _)| {

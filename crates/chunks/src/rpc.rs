@@ -7,6 +7,8 @@
 //! A write must not stall for that long while two replicas could serve it. So a node of the caller's site is already
 //! *overdue* after [`LOCAL_OVERDUE_TIMEOUT`], and any other after [`REMOTE_OVERDUE_TIMEOUT`]. That fails no call: callers
 //! only ask another replica as well, or first.
+//!
+//! A client also pings a silent node of its site through others. While only one of those reaches it, that one forwards all calls.
 
 use std::cell::{Cell, RefCell};
 use std::pin::pin;
@@ -14,23 +16,29 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures_util::future::{Either, select};
-use pandofs_runtime::{HashMap, SharedRuntime};
-use pandofs_transport::{NodeId, Service, SharedNetwork, SiteId};
+use futures_util::TryFutureExt;
+use futures_util::future::{Either, select, select_ok};
+use pandofs_runtime::{HashMap, LocalBoxFuture, SharedRuntime};
+use pandofs_transport::{CallError, NodeId, REPLICA_COUNT, Service, SharedNetwork, SiteId};
+use tokio::sync::Notify;
 
 use crate::protocol::{PENDING_TIMEOUT, Reply, Request, decode_message, encode_message};
 
-const CALL_TIMEOUT: Duration = PENDING_TIMEOUT.saturating_mul(2);
+pub const CALL_TIMEOUT: Duration = PENDING_TIMEOUT.saturating_mul(2);
 const LOCAL_OVERDUE_TIMEOUT: Duration = Duration::from_millis(200);
 pub const REMOTE_OVERDUE_TIMEOUT: Duration = Duration::from_millis(800);
 const QUORUM_FAILURE_LIFETIME: Duration = Duration::from_secs(60);
 const MIN_PING_INTERVAL: Duration = Duration::from_millis(100);
+/// A call looks for a forwarder after this much silence.
+const FORWARDING_DELAY: Duration = Duration::from_secs(1);
 /// Silence is counted in timer intervals, so that a pause of the caller itself counts as only one.
 const SILENT_INTERVAL_LIMIT: u32 = 4;
 
 /// The node is down, silent, or rejects the request.
 #[derive(Clone, Copy, Debug)]
 pub struct Unreachable;
+
+type PendingReply = LocalBoxFuture<'static, Result<Bytes, CallError>>;
 
 #[derive(Default)]
 struct NodeHealth {
@@ -39,6 +47,9 @@ struct NodeHealth {
     is_overdue: Cell<bool>,
     next_ping_time: Cell<Duration>,
     quorum_failure_time: Cell<Option<Duration>>,
+    forwarder: Cell<Option<NodeId>>,
+    forwarder_found: Notify,
+    next_search_time: Cell<Duration>,
 }
 
 impl NodeHealth {
@@ -71,6 +82,7 @@ impl Rpc {
         let is_suspect = self.get_health(node).is_suspect.get();
         if is_suspect {
             self.send_ping(node);
+            self.search_forwarder(node);
         }
         is_suspect
     }
@@ -138,23 +150,29 @@ impl Rpc {
         silence_timeout: Duration,
     ) -> Result<(Reply, Bytes), Unreachable> {
         let (health, deadline) = (self.get_health(node), self.runtime.get_monotonic_time() + CALL_TIMEOUT);
-        let mut reply = self.network.call(node.into(), self.service, payload, CALL_TIMEOUT);
+        let mut reply = self.send_call(node, payload.clone());
         let mut silent_interval_count = 0;
         while silent_interval_count < SILENT_INTERVAL_LIMIT {
             let reply_count = health.reply_count.get();
-            match self.runtime.run_with_timeout(silence_timeout / SILENT_INTERVAL_LIMIT, &mut reply).await {
-                Ok(Ok(payload)) => {
+            let (interval, forwarder_found) =
+                (silence_timeout / SILENT_INTERVAL_LIMIT, pin!(health.forwarder_found.notified()));
+            match self.runtime.run_with_timeout(interval, select(&mut reply, forwarder_found)).await {
+                Ok(Either::Right(_)) => (reply, silent_interval_count) = (self.send_call(node, payload.clone()), 0),
+                Ok(Either::Left((Ok(payload), _))) => {
                     health.record_reply();
                     return decode_message(&payload).ok_or(Unreachable);
                 }
-                Ok(Err(_)) if self.runtime.get_monotonic_time() >= deadline => {
+                Ok(_) if self.runtime.get_monotonic_time() >= deadline => {
                     return Ok((Reply::Pending, Bytes::new()));
                 }
-                Ok(Err(_)) => break,
+                Ok(_) => break,
                 Err(_) if health.reply_count.get() != reply_count => silent_interval_count = 0,
                 Err(_) => {
                     silent_interval_count += 1;
                     self.send_ping(node);
+                    if silent_interval_count * interval >= FORWARDING_DELAY {
+                        self.search_forwarder(node);
+                    }
                 }
             }
         }
@@ -187,10 +205,61 @@ impl Rpc {
             return;
         }
         health.next_ping_time.set(now + MIN_PING_INTERVAL);
-        let reply = self.network.call(node.into(), self.service, encode_message(&Request::Ping, &[]), CALL_TIMEOUT);
+        for forwarder in [None].into_iter().chain(health.forwarder.get().map(Some)) {
+            let (reply, health) =
+                (self.call_through(forwarder, node, encode_message(&Request::Ping, &[])), health.clone());
+            self.runtime.spawn(async move {
+                if reply.await.is_ok() {
+                    health.record_reply();
+                    health.forwarder.update(|current| forwarder.and(current));
+                }
+            });
+        }
+    }
+
+    fn send_call(&self, node: NodeId, payload: Bytes) -> PendingReply {
+        let forwarder = self.get_health(node).forwarder.get();
+        if forwarder.is_some() {
+            self.send_ping(node);
+        }
+        self.call_through(forwarder, node, payload)
+    }
+
+    fn call_through(&self, forwarder: Option<NodeId>, node: NodeId, payload: Bytes) -> PendingReply {
+        let (receiver, service, payload) = match forwarder {
+            Some(forwarder) => (forwarder, Service::ChunkForward, encode_message(&node.index, &[&payload])),
+            None => (node, self.service, payload),
+        };
+        self.network.call(receiver.into(), service, payload, CALL_TIMEOUT)
+    }
+
+    /// Call after a direct ping.
+    fn search_forwarder(&self, node: NodeId) {
+        let (health, now, runtime) = (self.get_health(node), self.runtime.get_monotonic_time(), self.runtime.clone());
+        if self.service != Service::Chunk || node.site != self.site || now < health.next_search_time.get() {
+            return;
+        }
+        health.next_search_time.set(now + FORWARDING_DELAY);
+        let is_candidate = |(other, health): &(&NodeId, &Rc<NodeHealth>)| {
+            **other != node && other.site == node.site && !health.is_suspect.get() && health.forwarder.get().is_none()
+        };
+        let mut candidates = Vec::from_iter(self.nodes.borrow().iter().filter(is_candidate).map(|(&other, _)| other));
+        if candidates.is_empty() {
+            return;
+        }
+        let offset = now.as_secs() as usize * REPLICA_COUNT % candidates.len();
+        candidates.rotate_left(offset);
+        let send_ping =
+            |other| self.call_through(Some(other), node, encode_message(&Request::Ping, &[])).map_ok(move |_| other);
+        let (pings, reply_count) =
+            (select_ok(candidates.into_iter().take(REPLICA_COUNT).map(send_ping)), health.reply_count.get());
         self.runtime.spawn(async move {
-            if reply.await.is_ok() {
+            let Ok((forwarder, _)) = pings.await else { return };
+            runtime.sleep(LOCAL_OVERDUE_TIMEOUT).await;
+            if health.reply_count.get() == reply_count {
+                health.forwarder.set(Some(forwarder));
                 health.record_reply();
+                health.forwarder_found.notify_waiters();
             }
         });
     }

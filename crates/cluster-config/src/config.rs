@@ -100,6 +100,9 @@ pub struct NodeConfig {
     pub data_address: String,
     /// Relative to the cluster directory unless it is absolute. The default is `data/NAME`.
     pub data_directory: Option<PathBuf>,
+    /// Set by `pandofs node add` if an earlier node has one of these addresses, and was removed.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub reuses_addresses: bool,
 }
 
 impl NodeConfig {

@@ -188,7 +188,11 @@ impl Validator {
             )
         })?;
         self.check_unique(name_path, "node name", name)?;
-        for (key, address) in [("address", &node.address), ("data_address", &node.data_address)] {
+        let addresses = [("address", &node.address), ("data_address", &node.data_address)];
+        for (_, address) in addresses.iter().filter(|_| node.reuses_addresses) {
+            self.seen_values.remove(&("address", address.to_ascii_lowercase()));
+        }
+        for (key, address) in addresses {
             let address_path = &format!("{path}.{key}");
             check_address(address_path, address)?;
             self.check_unique(address_path, "address", address)?;

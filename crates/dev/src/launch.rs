@@ -153,6 +153,7 @@ impl Launcher<'_> {
             address: to_loopback_address(self.get_port(node, Plane::Metadata)).to_string(),
             data_address: to_loopback_address(self.get_port(node, Plane::Data)).to_string(),
             data_directory: None,
+            reuses_addresses: false,
         }
     }
 

@@ -11,13 +11,22 @@ const HASH_BITS: u32 = 62;
 const MEMBER_BITS: u32 = 22;
 const ORIGIN_BITS: u32 = 10;
 const COUNTER_BITS: u32 = 41;
+const SLOT_CAPACITY: u64 = 1 << (COUNTER_BITS - 1);
+const SLOT_COUNT: u64 = 1 << 12;
 
 /// An inode number on data shard `shard`: 12 slot bits, 10 origin bits and 41 counter bits, of which the lowest is set
-/// for a directory. `counter` must be positive. `None` if it is too large.
-pub fn compose_inode(shard: ShardId, origin: SiteId, counter: u64, is_directory: bool) -> Option<Inode> {
-    let prefix = u64::from(shard.0 - 1) << ORIGIN_BITS | u64::from(origin.0);
-    let is_in_range = counter >> (COUNTER_BITS - 1) == 0;
-    is_in_range.then_some(Inode(prefix << COUNTER_BITS | counter << 1 | u64::from(is_directory)))
+/// for a directory. `counter` must be positive. Its bits beyond 40 select one of the shard's slots. `None` if it is too large.
+pub fn compose_inode(
+    shards: ShardMap,
+    shard: ShardId,
+    origin: SiteId,
+    counter: u64,
+    is_directory: bool,
+) -> Option<Inode> {
+    let slot = counter / SLOT_CAPACITY * u64::from(shards.data_shard_count) + u64::from(shard.0 - 1);
+    let (prefix, suffix) =
+        (slot << ORIGIN_BITS | u64::from(origin.0), (counter % SLOT_CAPACITY) << 1 | u64::from(is_directory));
+    (slot < SLOT_COUNT).then_some(Inode(prefix << COUNTER_BITS | suffix))
 }
 
 pub fn is_directory_inode(inode: Inode) -> bool {
@@ -145,6 +154,20 @@ mod tests {
             }
             assert_eq!(shards.get_partition_start(shards.get_partition_count()), NameHash::END);
         }
+    }
+
+    #[test]
+    fn inode_numbers_last_eight_years_at_10000_commits_a_second_on_one_of_40_shards() {
+        let (shards, origin) = (ShardMap { data_shard_count: 40 }, SiteId(4));
+        let mut inodes = std::collections::BTreeSet::new();
+        for counter in (SLOT_CAPACITY / 2..8 * 365 * 86_400 * 10_000 * 41).step_by(1 << 39) {
+            for shard in [ShardId(1), ShardId(40)] {
+                let inode = compose_inode(shards, shard, origin, counter, true).unwrap();
+                assert_eq!((shards.get_home_shard(inode), get_inode_origin(inode)), (shard, origin));
+                assert!(is_directory_inode(inode) && inode.0 < 1 << 63 && inodes.insert(inode));
+            }
+        }
+        assert_eq!(compose_inode(shards, ShardId(1), origin, 103 * SLOT_CAPACITY, true), None);
     }
 
     #[test]

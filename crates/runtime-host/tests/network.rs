@@ -382,7 +382,13 @@ fn a_process_whose_nodes_are_all_gone_finds_a_new_one_in_the_cluster_file() {
         let client = create_router(runtime.clone(), &cluster.directory, CLIENT).unwrap();
         let listeners = [(); 2].map(|()| std::net::TcpListener::bind("127.0.0.1:0").unwrap());
         let [address, data_address] = listeners.map(|listener| listener.local_addr().unwrap().to_string());
-        let config = NodeConfig { name: "austin-3".into(), address, data_address, data_directory: None };
+        let config = NodeConfig {
+            name: "austin-3".into(),
+            address,
+            data_address,
+            data_directory: None,
+            reuses_addresses: false,
+        };
         let node = cluster.directory.append_node(site, &config).unwrap();
         let network = HostNetwork::listen(&cluster.directory, node, Plane::Metadata).await.unwrap();
         let server = Membership::new(runtime, network, client.layout.clone());

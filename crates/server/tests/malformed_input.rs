@@ -213,6 +213,7 @@ fn a_client_reaches_only_the_client_services() {
         Service::Leadership,
         Service::Revocation,
         Service::Forward,
+        Service::ChunkForward,
     ];
     for is_root_trusted in [false, true] {
         for service in list_services() {

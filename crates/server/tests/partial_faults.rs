@@ -88,6 +88,51 @@ fn a_client_reaches_a_leader_through_another_node_with_its_own_rights() {
 }
 
 #[test]
+fn a_client_that_reaches_only_one_node_saves_and_reads_chunks() {
+    for index in 0..3 {
+        Simulation::run(index.into(), async |simulation| {
+            let cluster = start_site(simulation, NodeOptions::default()).await;
+            for other in (0..3).filter(|&other| other != index) {
+                simulation.cut_link(Endpoint::Clients(SITE), get_node(other));
+            }
+            let (client, content) =
+                (create_client(&cluster, SITE), Vec::from_iter((0..1 << 20).flat_map(u32::to_le_bytes)));
+            client.write_file(b"file", &content).await.unwrap();
+            assert!(create_client(&cluster, SITE).read_file(b"file").await.unwrap() == content);
+            cluster.kill_node(get_node(index));
+            simulation.heal_network();
+            assert!(create_client(&cluster, SITE).read_file(b"file").await.unwrap() == content);
+            client.write_file(b"file", &content[1..]).await.unwrap();
+        });
+    }
+}
+
+#[test]
+fn sites_replicate_while_the_leaders_at_both_lack_a_wan_route() {
+    for index in 0..3 {
+        Simulation::run(index.into(), async |simulation| {
+            let layout = Layout::create_uniform(&["austin", "munich"], 3, 6);
+            let cluster = SimulatedCluster::start(simulation, layout, NodeOptions::default()).await;
+            simulation.cut_link(get_node(index), REMOTE_SITE);
+            simulation.cut_link(NodeId { site: REMOTE_SITE, index }, SITE);
+            for round in 0..2 {
+                let start = simulation.get_time();
+                for site in [SITE, REMOTE_SITE] {
+                    let name = format!("{round}-{}", site.0);
+                    create_client(&cluster, site)
+                        .write_file(name.as_bytes(), name.repeat(100_000).as_bytes())
+                        .await
+                        .unwrap();
+                }
+                cluster.wait_for_replication().await;
+                let duration = simulation.get_time() - start;
+                assert!(duration < 30 * SECOND, "round {round} took {duration:?}");
+            }
+        });
+    }
+}
+
+#[test]
 fn streams_avoid_a_broken_link_and_a_node_without_a_wan_route() {
     let remote_node = NodeId { site: REMOTE_SITE, index: 1 };
     let cuts: [(Endpoint, Endpoint); 3] = [

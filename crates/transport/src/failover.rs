@@ -8,6 +8,7 @@ use std::time::Duration;
 use pandofs_runtime::HashMap;
 use pandofs_runtime::codec::{decode, encode};
 
+use crate::forwarding::Forwarder;
 use crate::{Envelope, NodeId, RouteError, Service, ShardId, ShardRouter, SiteId};
 
 /// How often a call without a reply makes the router ask the other replicas.
@@ -39,7 +40,7 @@ impl ShardRouter {
         shard: ShardId,
         node: NodeId,
         service: Service,
-        used_forwarder: Option<NodeId>,
+        used_forwarder: Option<Forwarder>,
     ) -> NodeId {
         let start = self.runtime.get_monotonic_time();
         let is_remote = self.find_wan_source(node).is_some();

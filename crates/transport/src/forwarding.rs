@@ -3,7 +3,7 @@
 //! Raft keeps a leader for as long as one follower hears it. So no election repairs a broken link from that leader to a
 //! client, to the leader of another shard, or to another site. After a failed or overdue call, the caller therefore pings the
 //! callee through the other replicas of the shard, and then directly. It uses a forwarder for as long as only the first kind
-//! of ping is answered. Between sites, the forwarder can be at either one.
+//! of ping is answered. Between sites, the forwarder can be at either one, or there is one at each.
 //!
 //! A forwarder names the role of a client or of another site's node to the callee, which trusts the nodes of its site.
 
@@ -45,9 +45,37 @@ struct ForwardedCall {
     payload: Bytes,
 }
 
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Forwarder {
+    Single(NodeId),
+    /// At the caller's site and at the callee's.
+    Pair(NodeId, NodeId),
+}
+
+impl Forwarder {
+    /// Returns the receiver and the payload of the request on [`Service::Forward`].
+    fn wrap_call(
+        self,
+        destination: LoopAddress,
+        service: Service,
+        payload: Bytes,
+        timeout: Duration,
+    ) -> (LoopAddress, Bytes) {
+        let LoopAddress { node, loop_index } = destination;
+        let wrap = |node, service, payload| {
+            encode(&ForwardedCall { node, loop_index, service, timeout, caller_role: None, payload })
+        };
+        let payload = wrap(node, service, payload);
+        match self {
+            Self::Single(node) => (LoopAddress { node, loop_index }, payload),
+            Self::Pair(node, second) => (LoopAddress { node, loop_index }, wrap(second, Service::Forward, payload)),
+        }
+    }
+}
+
 #[derive(Default)]
 struct Route {
-    forwarder: Option<NodeId>,
+    forwarder: Option<Forwarder>,
     /// Since the last check. A ping can time out behind the calls of a connection that works.
     has_direct_reply: bool,
     check_count: u32,
@@ -65,7 +93,7 @@ pub(crate) struct Forwarding {
 }
 
 impl Forwarding {
-    pub fn find_forwarder(&self, node: NodeId, service: Service) -> Option<NodeId> {
+    pub fn find_forwarder(&self, node: NodeId, service: Service) -> Option<Forwarder> {
         self.routes.borrow().get(&node).filter(|_| service.can_be_forwarded())?.forwarder
     }
 
@@ -111,9 +139,10 @@ impl ShardRouter {
         let is_from_peer = matches!(caller.role, Role::Node(node) if is_local(node));
         let is_allowed = |call: &ForwardedCall| {
             let role = call.caller_role.unwrap_or(caller.role);
+            let is_for_second_forwarder = call.service == Service::Forward && !is_local(call.node);
             (is_from_peer || call.caller_role.is_none() && is_local(call.node))
                 && role != Role::Administrator
-                && call.service.can_be_forwarded()
+                && (call.service.can_be_forwarded() || is_for_second_forwarder)
                 && call.service.is_allowed_for(role)
                 && call.loop_index < self.layout.event_loop_count
         };
@@ -143,16 +172,15 @@ impl ShardRouter {
 
     pub(crate) fn call_through(
         &self,
-        forwarder: Option<NodeId>,
+        forwarder: Option<Forwarder>,
         destination: LoopAddress,
         service: Service,
         payload: Bytes,
         timeout: Duration,
     ) -> LocalBoxFuture<'static, Result<Bytes, CallError>> {
         let Some(forwarder) = forwarder else { return self.network.call(destination, service, payload, timeout) };
-        let LoopAddress { node, loop_index } = destination;
-        let call = ForwardedCall { node, loop_index, service, timeout, caller_role: None, payload };
-        self.network.call(LoopAddress { node: forwarder, loop_index }, Service::Forward, encode(&call), timeout)
+        let (receiver, payload) = forwarder.wrap_call(destination, service, payload, timeout);
+        self.network.call(receiver, Service::Forward, payload, timeout)
     }
 
     /// Sends a message that has no reply, through the forwarder of `node` if it has one.
@@ -160,9 +188,8 @@ impl ShardRouter {
         let Some(forwarder) = self.forwarding.find_forwarder(destination.node, service) else {
             return self.network.send_message(destination, service, payload);
         };
-        let LoopAddress { node, loop_index } = destination;
-        let call = ForwardedCall { node, loop_index, service, timeout: PING_TIMEOUT, caller_role: None, payload };
-        self.network.send_message(LoopAddress { node: forwarder, loop_index }, Service::Forward, encode(&call));
+        let (receiver, payload) = forwarder.wrap_call(destination, service, payload, PING_TIMEOUT);
+        self.network.send_message(receiver, Service::Forward, payload);
     }
 
     /// Looks for another route to `node`, a replica of `shard`, in the background.
@@ -196,7 +223,7 @@ impl ShardRouter {
     }
 
     /// Returns whether `node` now has a forwarder.
-    fn store_forwarder(&self, node: NodeId, forwarder: Option<NodeId>) -> bool {
+    fn store_forwarder(&self, node: NodeId, forwarder: Option<Forwarder>) -> bool {
         let mut routes = self.forwarding.routes.borrow_mut();
         let route = routes.entry(node).or_default();
         let previous = mem::take(route);
@@ -210,7 +237,7 @@ impl ShardRouter {
     }
 
     /// `None` if `node` answers directly, or not at all. The current forwarder is kept while it works.
-    async fn select_forwarder(&self, shard: ShardId, node: NodeId) -> Option<NodeId> {
+    async fn select_forwarder(&self, shard: ShardId, node: NodeId) -> Option<Forwarder> {
         let (destination, timeout) =
             (self.layout.get_shard_address(node, shard), self.scale_duration(node, PING_TIMEOUT));
         // No map has a higher version, so the reply is empty.
@@ -222,8 +249,13 @@ impl ShardRouter {
             // The calls of clients and other sites are often overdue without a fault.
             None if self.forwarding.own_site.get() != Some(node.site) && ping(None).await.is_ok() => return None,
             _ => {
-                let sites = self.find_wan_source(node).into_iter().chain([node.site]);
-                let others = sites.flat_map(|site| self.list_replicas(site, shard)).filter(|&replica| replica != node);
+                let list_others = |site| self.list_replicas(site, shard).into_iter().filter(|&replica| replica != node);
+                let (local_nodes, remote_nodes) =
+                    (self.find_wan_source(node).into_iter().flat_map(list_others), list_others(node.site));
+                let pairs = local_nodes
+                    .clone()
+                    .flat_map(|first| list_others(node.site).map(move |second| Forwarder::Pair(first, second)));
+                let others = local_nodes.chain(remote_nodes).map(Forwarder::Single).chain(pairs);
                 let pings = others.map(|other| Box::pin(async move { ping(Some(other)).await.map(|_| other) }));
                 select_ok(pings).await.ok()?.0
             }

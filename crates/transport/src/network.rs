@@ -69,12 +69,14 @@ pub enum Service {
     ChunkTransfer,
     /// The check that a restarted site has not lost history.
     History,
+    /// A call of [`Self::Chunk`] that the receiver passes on to another node of its site, with the rights of a client.
+    ChunkForward,
 }
 
 impl Service {
     pub fn get_plane(self) -> Plane {
         match self {
-            Self::Chunk | Self::ChunkPeer | Self::ChunkTransfer => Plane::Data,
+            Self::Chunk | Self::ChunkPeer | Self::ChunkTransfer | Self::ChunkForward => Plane::Data,
             _ => Plane::Metadata,
         }
     }
@@ -87,7 +89,8 @@ impl Service {
 
     pub fn is_allowed_for(self, role: Role) -> bool {
         match self {
-            Self::Namespace | Self::Chunk | Self::Progress | Self::SiteMap | Self::Leadership | Self::Forward => true,
+            Self::Namespace | Self::Chunk | Self::Progress | Self::SiteMap | Self::Leadership => true,
+            Self::Forward | Self::ChunkForward => true,
             // A list carries the signature of the authority.
             Self::Revocation => true,
             Self::Retirement | Self::Import | Self::LossAcceptance => role == Role::Administrator,

@@ -4,6 +4,7 @@ mod announcement;
 mod balance;
 mod compaction;
 mod epoch_check;
+mod forwarding;
 mod index;
 mod pacer;
 mod repair;
@@ -113,6 +114,7 @@ impl ChunkServer {
             let server = server.clone();
             network.register_handler(service, Rc::new(move |request| server.accept_request(service, request)));
         }
+        server.clone().serve_forwarded_calls(node);
         Ok(server)
     }
 

@@ -260,7 +260,8 @@ impl Mutation<'_, '_> {
 
     /// The result differs in each run of the call, so no lock may depend on it.
     fn generate_inode(&mut self, home: ShardId, is_directory: bool) -> CallResult<Inode> {
-        let inode = compose_inode(home, self.service.store.site, self.transaction.allocate_counter()?, is_directory);
+        let counter = self.transaction.allocate_counter()?;
+        let inode = compose_inode(self.state.shards, home, self.service.store.site, counter, is_directory);
         Ok(inode.ok_or(Error::InodesExhausted)?)
     }
 

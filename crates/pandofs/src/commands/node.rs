@@ -8,7 +8,7 @@ use anyhow::{Context, Result, ensure};
 use clap::{Args, Subcommand};
 use pandofs_cluster_config::{ClusterDirectory, NodeConfig};
 use pandofs_runtime_host::{Identity, run_with_router};
-use pandofs_transport::{MapChange, NodeId, ShardRouter, SiteMap};
+use pandofs_transport::{MapChange, NodeId, NodeState, ShardRouter, SiteId, SiteMap};
 
 use super::accept_loss::AcceptLossCommand;
 use super::ok_to_stop::OkToStopCommand;
@@ -119,12 +119,29 @@ fn check_cluster_file(cluster: &ClusterDirectory, site_name: &str) -> Result<()>
     Ok(())
 }
 
+/// Whether other nodes than `name` have any of `addresses`, and all of those are removed nodes of `site`.
+fn is_reusing_addresses(cluster: &ClusterDirectory, site: SiteId, name: &str, addresses: [&str; 2]) -> Result<bool> {
+    let map =
+        run_with_router(cluster, Identity::Administrator, async |router| router.membership.refresh_map(site).await)?;
+    let is_removed = |node: NodeId| {
+        node.site == site && map.find_node(node.index).is_some_and(|record| record.state == NodeState::Removed)
+    };
+    let is_requested = |used: &str| addresses.iter().any(|address| address.eq_ignore_ascii_case(used));
+    let is_holder = |config: &NodeConfig| {
+        config.name != name && (is_requested(&config.address) || is_requested(&config.data_address))
+    };
+    let mut holders = cluster.get_config().list_nodes().filter(|(_, config)| is_holder(config)).peekable();
+    Ok(holders.peek().is_some() && holders.all(|(node, _)| is_removed(node)))
+}
+
 impl AddCommand {
     fn run(self) -> Result<()> {
         let Self { cluster, site, name, address, data_address, data_directory } = self;
         let mut cluster = cluster.load_exclusive()?;
         check_cluster_file(&cluster, &site)?;
-        let config = NodeConfig { name: name.clone(), address, data_address, data_directory };
+        let reuses_addresses =
+            is_reusing_addresses(&cluster, cluster.find_site(&site)?, &name, [&address, &data_address])?;
+        let config = NodeConfig { name: name.clone(), address, data_address, data_directory, reuses_addresses };
         let node =
             cluster.append_node(cluster.find_site(&site)?, &config).with_context(|| format!("cannot add {name}"))?;
         change_map(&cluster, node, &config.create_addition(node.index))

@@ -161,7 +161,7 @@ impl Transaction<'_> {
         Ok(self.get_fetched(shard, access)?.value.clone().unwrap_or_default())
     }
 
-    /// A value that no other call at this site returns. Values are dense enough to fit 41 bits.
+    /// A value that no other call at this site returns. Those of one shard rise by the number of shards.
     pub fn allocate_counter(&mut self) -> Result<u64, Interrupt> {
         let counter = self.coordinator.counters.borrow_mut().next();
         self.needs_counters |= counter.is_none();

@@ -1,0 +1,12 @@
+# `node add` refused the address of a removed node
+
+**Found by** a model tester, who followed the runbook to use a machine again.
+
+**Cause.** A removed node stays in the cluster file, whose addresses must be unique.
+
+**Fix.** If only removed nodes of the same site have the addresses, `node add` appends the node with `reuses_addresses = true`. A process that still dials
+the removed node fails in the handshake, because a certificate names its node.
+
+**Cost.** Earlier releases refuse a cluster file with that key.
+
+**Test.** The case `removed_node_keeps_its_address`.

@@ -8,10 +8,15 @@ lost the file that it saved there.
 **Fix.** An empty replica of the topology shard starts a group only when every node of its site in the cluster file has answered a request
 for a newer map. Other shards wait for that one, so the first start needs no connection between all pairs of nodes.
 
-That left founders whose cluster files all predate every `node add`: their files and disks equal those of the first start. A marker file or an option
-would not help, because an image of the machine restores it. So empty nodes also wait for `pandofs site create`, whose permission they keep only in
-memory. The command runs in the authority's directory, and gives it only when every node of that cluster file answers and is empty.
+The cluster file can be as old as the map, so the replica also asks the topology replicas of each other site for the map, and waits up to 2 s for them.
 
-**Cost.** One more command in a deployment. No shard of a new site starts before all its nodes have.
+**Remains.** Founders whose cluster files all predate every `node add`, and that reach no other site, have the files, disks and answers of their first start,
+so they must act as they did then. `founders_with_first_cluster_file` shows that, and is expected to fail. Only outside information helps:
 
-**Test.** `removed_and_emptied_founding_nodes_do_not_found_the_site_again`, and the case `founders_with_first_cluster_file`.
+- A command `site create`, whose permission the nodes kept in memory, was built and passed the case. It was removed again, because every deployment that
+  follows the released documents would no longer start.
+- A record of the removal beside the node's key was not built. The packaged unit makes that directory read-only, and an image of the machine lacks the record.
+
+**Cost.** No shard of a new site starts before all its nodes have, as the documents already said, and up to 2 s later.
+
+**Test.** `removed_and_emptied_founding_nodes_do_not_found_the_site_again`, and the case `founders_ask_other_sites`.

@@ -11,9 +11,12 @@
 **Cause.** A restarted site skipped each site that no answering one knew, so that a new cluster can start site by site. It asked only the sites of its
 own cluster file. An imported site did not know the last item before its snapshot, which identifies a history.
 
-**Fix.** Only processes that `site create` has reached skip unknown sites. Any other start waits for every site that is not retired, and a site that
+**Fix.** Only a site that still runs a process which has founded it skips unknown sites. Any other start waits for every site that is not retired, and a site that
 awaits its import now answers. An answer from a node with more sites in its cluster file does not count. An import stores the source's last item of
 each shard. A majority of sites would not do: in the first history, the restored site is in two majorities that share no other site.
+
+**Remains.** A site whose disks were all emptied founds itself again, and the first history then forks as before (`emptied_site_forks_history`, expected
+to fail). Its disks and every answer equal those of a first start: see `bug-f104-removed-founders.md`.
 
 **Cost.** A site whose nodes all restart while another has never been started now waits for it, or for `site resume`. So does one whose cluster file
 is older than that of a peer. An import opens a second snapshot. Sites that an earlier release imported learn the last item with the next write.

@@ -9,7 +9,7 @@ use futures_util::stream::{self, StreamExt, TryStreamExt};
 use pandofs_cluster_config::ClusterDirectory;
 use pandofs_progress::get_site_progress;
 use pandofs_runtime_host::{Identity, run_with_router};
-use pandofs_server::{NodeStatus, create_site, get_node_status};
+use pandofs_server::{NodeStatus, get_node_status};
 use pandofs_store::wait_for_verification;
 use pandofs_transport::NodeId;
 
@@ -43,22 +43,6 @@ pub fn wait_for_nodes(
             Ok(())
         };
         stream::iter(startups).map(&wait_for_node).buffer_unordered(CONCURRENT_QUERY_COUNT).try_collect().await
-    })?
-}
-
-/// Creates each founding site whose nodes are all empty.
-pub fn create_sites(cluster: &ClusterDirectory) -> Result<()> {
-    let layout = cluster.get_layout();
-    run_with_router(cluster, Identity::Administrator, async |router| {
-        let create = async |site| {
-            let is_running = create_site(&router, site, STARTUP_TIMEOUT).await.is_ok();
-            ensure!(is_running, "{} has not started after {STARTUP_TIMEOUT:?}", layout.get_site_name(site));
-            Ok(())
-        };
-        join_all(layout.list_sites().filter(|&site| !layout.is_added_site(site)).map(create))
-            .await
-            .into_iter()
-            .collect()
     })?
 }
 

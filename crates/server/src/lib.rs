@@ -27,7 +27,6 @@ use std::path::PathBuf;
 pub use accepted_loss::{AcceptedLoss, accept_loss};
 pub use balancer::BalancerOptions;
 pub use disk_health::{DiskHealth, DiskMonitor, DiskRole};
-pub use founding::{CreationError, create_site};
 pub use pandofs_chunks::ChunkStatus;
 use pandofs_consensus::ConsensusError;
 pub use pandofs_consensus::{ConsensusStatus, GroupStatus};

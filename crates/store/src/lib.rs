@@ -40,7 +40,7 @@ pub use read::snapshot::{SiteSnapshot, SnapshotError, SnapshotId};
 pub use read::view::ReadView;
 pub use replication::import;
 pub use replication::stability::{MAX_GENERATION_COUNT, StableTimestamps};
-pub use replication::verification::{accept_history, declare_new_site, wait_for_verification};
+pub use replication::verification::{accept_history, wait_for_verification};
 pub use shard::Shards;
 pub use shard::replica::AppliedCommit;
 pub use shard::rows::{FIRST_RESERVED_TAG, SITE_LOCAL_TAG};

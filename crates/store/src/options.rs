@@ -34,8 +34,6 @@ pub struct StoreOptions {
     pub session_retention: Duration,
     /// Whether the site was added to a running cluster, and so serves only after [`crate::replication::import::import_site`].
     pub is_added_site: bool,
-    /// Has the effect of [`crate::declare_new_site`] from the start. Only for the first start of a simulated node.
-    pub is_new_site: bool,
 }
 
 impl Default for StoreOptions {
@@ -55,7 +53,6 @@ impl Default for StoreOptions {
             stream_batch_bytes: 256 << 10,
             session_retention: Duration::from_secs(15 * 60),
             is_added_site: false,
-            is_new_site: false,
         }
     }
 }

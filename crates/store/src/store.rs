@@ -90,11 +90,6 @@ impl Store {
         self.shards.consensus.start(self.clone());
     }
 
-    /// Whether [`crate::declare_new_site`] has reached this event loop.
-    pub fn is_new_site(&self) -> bool {
-        self.replication.is_new_site()
-    }
-
     /// Starts the tasks of a new leader, unless its shard awaits an import.
     fn start_serving(&self, leader: &Rc<Leader>, replica: &Replica) {
         if leader.is_serving.get() || self.shards.options.is_added_site && !replica.state.import.is_active() {

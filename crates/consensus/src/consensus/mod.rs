@@ -188,6 +188,11 @@ impl Consensus {
         self.schedule_turn();
     }
 
+    /// Whether this process has seen the group of `shard` start from three empty logs.
+    pub fn has_founded(&self, shard: ShardId) -> bool {
+        self.node.borrow().groups.iter().any(|group| group.shard == shard && group.has_founded)
+    }
+
     pub fn get_status(&self) -> ConsensusStatus {
         self.node.borrow().get_status()
     }

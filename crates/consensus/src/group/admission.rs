@@ -316,6 +316,7 @@ impl Group {
         if matches!(self.admission, Admission::CatchingUp { target, .. } if self.get_last_entry() >= target) {
             tracing::debug!("the replica of {} is a voter from index {}", self.shard, self.get_last_entry().index);
             probe!("consensus.voter_readmitted" if self.get_last_entry().index > 1);
+            self.has_founded |= self.get_last_entry().index == 0;
             (self.admission, self.learner_session) = (Admission::Voter, None);
             self.campaign_at_start();
         }

@@ -114,6 +114,8 @@ pub struct Group {
     is_started: bool,
     /// While set, an empty log makes no voter.
     pub is_founding_blocked: bool,
+    /// Whether this process became a voter while all logs of the group were empty.
+    pub has_founded: bool,
     has_seen_leader: bool,
     /// Set in a replica that need not wait for its election timeout, until a leader is known or an election starts.
     is_campaigning: bool,
@@ -218,6 +220,7 @@ impl Group {
             learner_session: state.learner_session,
             is_started: false,
             is_founding_blocked: false,
+            has_founded: false,
             has_seen_leader: false,
             is_campaigning: false,
             disk_state: DiskState::Healthy,

@@ -7,7 +7,6 @@ mod bench_costs;
 mod bench_report;
 mod certificate;
 mod conflicts;
-mod create_site;
 mod dev;
 mod documentation;
 mod fsck;

@@ -209,9 +209,7 @@ impl SimulatedCluster {
                 engine: Arc::new(engine.map_err(|cause| ServerError::Io { path: "engine".into(), cause })?),
             })
         };
-        let (mut options, own_process, own_storage) = (self.options.clone(), process.clone(), storage.clone());
-        options.store.is_new_site =
-            node.index < self.layout.get_node_count(node.site) && !self.nodes.borrow().contains_key(&node);
+        let (options, own_process, own_storage) = (self.options.clone(), process.clone(), storage.clone());
         let (is_log_corrupted, started_loops) = (storage.has_corrupted_log(), self.loops.clone());
         process.get_runtime().spawn(async move {
             let result = async {

@@ -6,8 +6,8 @@
 //! The result stays in memory, where no backup restores it, and every event loop copies it from the topology replicas. So it
 //! outlasts failovers and rolling restarts.
 //!
-//! A site that an administrator has declared as new does not wait for one with which no answering site has ever had contact.
-//! That declaration stays in memory too, because a backup can be older than any contact.
+//! While a process that has founded the site runs, a site with which no answering one has ever had contact is not waited for.
+//! Later it is, because a backup can be older than any contact.
 
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeSet;
@@ -47,9 +47,6 @@ const CONTACT_TIMESTAMP: u64 = 1;
 pub(crate) struct Verification {
     is_verified: Cell<bool>,
     verified: Notify,
-    /// Whether this event loop has started with an empty replica of the topology shard.
-    has_started_empty: Cell<bool>,
-    is_declared_new: Cell<bool>,
 }
 
 impl Verification {
@@ -65,7 +62,7 @@ impl Verification {
     }
 }
 
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Copy, Serialize, Deserialize)]
 enum Request {
     /// For any replica of the topology shard.
     IsVerified,
@@ -75,8 +72,8 @@ enum Request {
     GetPosition { origin: SiteId, target: SiteId },
     /// Whether the shard's own log has all that `peer` has of it.
     Compare { peer: SiteId, position: StreamPosition },
-    /// For each replica of the topology shard. Refused unless it has started empty.
-    DeclareNew,
+    /// For any replica of the topology shard: whether its process has seen that group start from empty disks.
+    IsFounder,
 }
 
 #[derive(Default, Serialize, Deserialize)]
@@ -95,6 +92,7 @@ struct Evidence {
     known_sites: BTreeSet<SiteId>,
     first_answer_at: Option<Duration>,
     is_layout_outdated: bool,
+    is_new_site: bool,
 }
 
 /// Lets `site` send its writes without the answers that it waits for. Returns false if it is refused as restored or retired.
@@ -104,19 +102,19 @@ pub async fn accept_history(router: &Rc<ShardRouter>, site: SiteId, timeout: Dur
     reply.await.map(|reply: Reply| reply.is_confirmed)
 }
 
-/// Tells the topology replicas of `site` that it has never run before.
-pub async fn declare_new_site(router: &ShardRouter, site: SiteId, timeout: Duration) {
-    join_all((0..REPLICA_COUNT).map(|index| ask_replica(router, site, index, Request::DeclareNew, timeout))).await;
-}
-
 /// Returns when all topology replicas of `sites` know that their site has lost no history. Until then, a partition can hold its writes.
 pub async fn wait_for_verification(router: &ShardRouter, sites: impl Iterator<Item = SiteId>) {
-    join_all(sites.flat_map(|site| (0..REPLICA_COUNT).map(move |index| poll_replica(router, site, index)))).await;
+    join_all(
+        sites.flat_map(|site| {
+            (0..REPLICA_COUNT).map(move |index| poll_replica(router, site, index, Request::IsVerified))
+        }),
+    )
+    .await;
 }
 
-/// Returns when the replica `index` of the topology shard of `site` has the result of the verification.
-async fn poll_replica(router: &ShardRouter, site: SiteId, index: usize) {
-    while !ask_replica(router, site, index, Request::IsVerified, MAX_RETRY_DELAY).await {
+/// Returns when the replica `index` of the topology shard of `site` confirms `request`.
+async fn poll_replica(router: &ShardRouter, site: SiteId, index: usize, request: Request) {
+    while !ask_replica(router, site, index, request, MAX_RETRY_DELAY).await {
         router.runtime.sleep(RETRY_DELAY).await;
     }
 }
@@ -131,14 +129,7 @@ async fn ask_replica(router: &ShardRouter, site: SiteId, index: usize, request: 
 }
 
 impl Replication {
-    pub(crate) fn is_new_site(&self) -> bool {
-        self.shards.options.is_new_site || self.verification.is_declared_new.get()
-    }
-
     pub(crate) fn start_verification(self: &Rc<Self>) {
-        let groups = self.shards.consensus.get_status().groups;
-        let is_empty = groups.iter().any(|group| group.shard == ShardId::TOPOLOGY && group.last_index == 0);
-        self.verification.has_started_empty.set(is_empty);
         let this = self.clone();
         register_shard_service(&self.shards.router, Service::History, move |ShardRequest { shard, body, .. }| {
             this.clone().serve_history(shard, body)
@@ -146,11 +137,15 @@ impl Replication {
         self.shards.router.runtime.spawn(self.clone().copy_verification());
     }
 
-    async fn copy_verification(self: Rc<Self>) {
+    async fn poll_own_replicas(&self, request: Request) {
         // Each replica is asked on its own, so that a silent one delays nothing.
-        let polls =
-            (0..REPLICA_COUNT).map(|index| Box::pin(poll_replica(&self.shards.router, self.shards.site, index)));
-        select(select_all(polls), pin!(self.verification.wait_until_verified())).await;
+        let polls = (0..REPLICA_COUNT)
+            .map(|index| Box::pin(poll_replica(&self.shards.router, self.shards.site, index, request)));
+        select_all(polls).await;
+    }
+
+    async fn copy_verification(self: Rc<Self>) {
+        select(pin!(self.poll_own_replicas(Request::IsVerified)), pin!(self.verification.wait_until_verified())).await;
         self.verification.set_verified();
     }
 
@@ -160,7 +155,12 @@ impl Replication {
         while !self.verification.is_verified.get() {
             let (peers, evidence) = (self.list_active_peers(), RefCell::default());
             let checks = join_all(peers.iter().map(|&peer| self.check_peer(peer, &peers, &evidence)));
-            select(pin!(join(checks, pending::<()>())), pin!(self.evaluate_evidence(&leader, &peers, &evidence))).await;
+            let find_founder = async {
+                self.poll_own_replicas(Request::IsFounder).await;
+                evidence.borrow_mut().is_new_site = true;
+                pending::<()>().await;
+            };
+            select(pin!(join(checks, find_founder)), pin!(self.evaluate_evidence(&leader, &peers, &evidence))).await;
         }
         self.gossip.borrow_mut().awaited_sites.clear();
     }
@@ -179,7 +179,7 @@ impl Replication {
                 let mut missing =
                     Vec::from_iter(peers.iter().copied().filter(|peer| !evidence.checked_peers.contains(peer)));
                 let is_complete = missing.is_empty();
-                missing.retain(|peer| !self.is_new_site() || evidence.known_sites.contains(peer));
+                missing.retain(|peer| !evidence.is_new_site || evidence.known_sites.contains(peer));
                 let has_timed_out = evidence.first_answer_at.is_some_and(|time| now >= time + ANSWER_TIMEOUT);
                 if is_complete || missing.is_empty() && has_timed_out {
                     return self.verification.set_verified();
@@ -251,10 +251,7 @@ impl Replication {
         let is_peer = |other| self.shards.list_peer_sites().any(|peer| peer == other);
         let is_confirmed = match request {
             Request::IsVerified => self.verification.is_verified.get(),
-            Request::DeclareNew => {
-                self.verification.is_declared_new.set(self.verification.has_started_empty.get());
-                self.verification.is_declared_new.get()
-            }
+            Request::IsFounder => self.shards.consensus.has_founded(ShardId::TOPOLOGY),
             Request::Accept if shard == ShardId::TOPOLOGY => {
                 get_leader()?;
                 let is_accepted = !self.gossip.borrow().is_refused(site);

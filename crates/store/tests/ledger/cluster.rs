@@ -52,7 +52,6 @@ impl Cluster {
         mut storage: BTreeMap<NodeId, Storage>,
     ) -> Rc<Self> {
         let layout = Rc::new(Layout::create_uniform(names, node_count, SHARD_COUNT));
-        let is_new_site = storage.is_empty();
         for node in layout.list_sites().flat_map(|site| layout.list_nodes(site)) {
             storage.entry(node).or_insert_with(|| (simulation.create_disk(), Arc::new(MemoryEngine::new())));
         }
@@ -65,15 +64,11 @@ impl Cluster {
             processes: RefCell::default(),
             layout,
         };
-        cluster.storage.borrow().keys().for_each(|&node| cluster.start_process(node, is_new_site));
+        cluster.storage.borrow().keys().for_each(|&node| cluster.start_node(node));
         Rc::new(cluster)
     }
 
     pub fn start_node(&self, node: NodeId) {
-        self.start_process(node, false);
-    }
-
-    pub fn start_process(&self, node: NodeId, is_new_site: bool) {
         let (process, (disk, engine)) = (self.simulation.start_node(node), self.storage.borrow()[&node].clone());
         let router = process.create_router(self.layout.clone());
         let (checkpoint_runtime, checkpoint_dirty_bytes) =
@@ -90,7 +85,6 @@ impl Cluster {
         let options = StoreOptions {
             stream_batch_bytes: 512,
             is_added_site: node.site == SiteId(3),
-            is_new_site,
             merge_interval: Duration::from_millis(50),
             min_call_rate: 10,
             ..StoreOptions::default()

@@ -411,7 +411,7 @@ fn a_new_cluster_starts_site_by_site() {
             Client::new(&cluster, index as u8 - 1).transfer_amount().await;
             simulation.sleep(10 * SECOND).await;
             assert_eq!(list_awaited_sites(&cluster, SITES[0]).await, []);
-            cluster.layout.list_nodes(SITES[index]).for_each(|node| cluster.start_process(node, true));
+            cluster.layout.list_nodes(SITES[index]).for_each(|node| cluster.start_node(node));
             let sites = &SITES[..=index];
             wait_for_replication(&cluster.administrator, sites, sites, 15 * SECOND).await.unwrap();
         }

@@ -23,4 +23,4 @@ retirement.
 `restore_ships_inconsistent_logs`.
 
 `bug-shard-loses-its-last-commits.md` covers the commits that no other shard has recorded yet.
-A cluster of one site continues with what it has, and needs `fsck`.
+`bug-only-site-continues-after-rollback.md` covers a cluster of one site.

@@ -27,6 +27,7 @@ from common import (
 CLONE_NEWNET = 0x40000000
 ISOLATED_NODE = "austin-1"
 ISOLATED_GID = 4001
+ATTEMPT_COUNT = 4
 
 
 def enter_network_namespace() -> None:
@@ -49,7 +50,8 @@ def read_content(path: Path) -> str | None:
     return process.stdout if process.returncode == 0 else None
 
 
-def check_rollback(work_directory: Path) -> Result:
+def try_rollback(work_directory: Path) -> Result | None:
+    """Returns None if austin-1 has resumed too early."""
     enter_network_namespace()
     cluster = Cluster(work_directory, "--sites 1 --shards 2 --mounts 2")
     data_directory, backup = cluster.directory / "data" / "austin-0", work_directory / "backup"
@@ -85,7 +87,10 @@ def check_rollback(work_directory: Path) -> Result:
     except OSError as error:
         # If austin-2 has heard both peers before its choice, its restart rightly waits for the isolated one.
         awaited_nodes = cluster.get_status()["sites"][0]["awaited_nodes"]
-        return Result(awaited_nodes == [ISOLATED_NODE], f"the save was refused: {error}; {awaited_nodes=}")
+        if awaited_nodes == [ISOLATED_NODE] and not IS_CONTROL:
+            cluster.run_dev("down")
+            return None
+        return Result(False, f"the save was refused: {error}; {awaited_nodes=}")
     cluster.kill_nodes(["austin-0", "austin-2"])
     time.sleep(1)
     shutil.rmtree(data_directory)
@@ -101,6 +106,11 @@ def check_rollback(work_directory: Path) -> Result:
         early_content in (None, "new") and final_content == "new",
         f"expected 'new'; read {early_content!r} with two nodes and {final_content!r} with three",
     )
+
+
+def check_rollback(work_directory: Path) -> Result:
+    results = (try_rollback(work_directory / str(attempt)) for attempt in range(ATTEMPT_COUNT))
+    return next(filter(None, results), Result(False, f"the save was refused in all {ATTEMPT_COUNT} attempts"))
 
 
 run_case(check_rollback, commands=["ip", "nft"], needs_root=True)

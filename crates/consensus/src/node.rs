@@ -134,7 +134,7 @@ impl Node {
             let placement = *this.map.get_placement(shard);
             match placement.find_rank(node.index) {
                 Some(rank) if state.0.is_damaged() => {
-                    this.groups.push(Group::recover_without_table(shard, placement, rank, state, &mut this.wal));
+                    this.groups.push(Group::recover_without_table(shard, placement, rank, state.0, &mut this.wal));
                 }
                 Some(rank) => this.groups.push(Group::recover(shard, placement, rank, state, &mut this.wal)?),
                 None if state.1.index > 0 || state.0.is_damaged() => this.clear_table(shard),

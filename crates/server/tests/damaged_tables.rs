@@ -112,6 +112,26 @@ fn one_intact_replica_restores_two_that_are_damaged_together() {
 }
 
 #[test]
+fn two_damaged_replicas_of_an_idle_shard_are_restored_after_its_entries_were_trimmed() {
+    Simulation::run(7, async |simulation| {
+        let cluster = start_cluster_with_files(simulation).await;
+        // Only the shard of the root directory fills further segments.
+        let client = create_client(&cluster);
+        for index in 0..2000 {
+            client.write_file(format!("small-{index}").as_bytes(), b"content").await.unwrap();
+        }
+        simulation.sleep(30 * SECOND).await;
+        for index in [0, 1] {
+            cluster.kill_node(get_node(index));
+            get_metadata_disk(&cluster, index).corrupt_byte("manifest", 5).unwrap();
+            cluster.restart_node(get_node(index));
+        }
+        cluster.wait_for_voters().await;
+        assert_files_intact(&cluster).await;
+    });
+}
+
+#[test]
 fn a_corrupt_chunk_index_is_rebuilt_from_the_segments() {
     Simulation::run(4, async |simulation| {
         let cluster = start_cluster_with_files(simulation).await;

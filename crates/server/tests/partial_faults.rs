@@ -56,6 +56,18 @@ fn leaderships_leave_a_node_whose_checkpoint_blocks() {
 }
 
 #[test]
+fn a_leader_whose_log_writes_take_under_three_seconds_delays_no_call() {
+    for index in 0..3 {
+        Simulation::run(index.into(), async |simulation| {
+            let cluster = start_site(simulation, NodeOptions::default()).await;
+            cluster.get_process(get_node(index)).set_blocking_delay(SECOND * 29 / 10);
+            let longest = create_files(simulation, &create_client(&cluster, SITE), 300).await;
+            assert!(longest < SECOND, "a call took {longest:?}");
+        });
+    }
+}
+
+#[test]
 fn a_skewed_clock_delays_no_call() {
     for (seed, offset_seconds) in (0..).zip([60, -30, 3600]) {
         Simulation::run(seed, async |simulation| {

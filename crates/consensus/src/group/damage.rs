@@ -20,18 +20,18 @@ impl Group {
         shard: ShardId,
         placement: Placement,
         rank: usize,
-        (table, _, log): (Table, EntryId, GroupLog),
+        table: Table,
         wal: &mut Wal,
     ) -> Self {
         tracing::warn!("the table of {shard} is damaged, so this replica is rebuilt from its peers");
         probe!("consensus.damaged_table_rebuilt");
-        let previous = wal.get_state(shard);
+        let (previous, last_entry) = (wal.get_state(shard), wal.find_last_entry(shard));
         let state = HardState { term: previous.term, vote: previous.vote, ..HardState::default() };
         let discard_position = wal.append_record(Record { shard, state, change: LogChange::Discard });
         let mut group = Self::recover(shard, placement, rank, (table, EntryId::default(), GroupLog::default()), wal)
             .expect("an empty log has no gap");
         group.install = Some(Install::await_leader(discard_position));
-        if let Some(target) = log.find_last_entry().filter(|_| previous.is_voter && rank < REPLICA_COUNT) {
+        if let Some(target) = last_entry.filter(|_| previous.is_voter && rank < REPLICA_COUNT) {
             group.admission = Admission::CatchingUp { target, is_incomplete: Default::default() };
             group.verification = Some(Verification::default());
         }

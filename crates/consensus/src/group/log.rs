@@ -52,7 +52,7 @@ impl GroupLog {
     /// Repeats a change that was read from `segment`. Until [`Self::attach_table`], the term of `base` is unknown.
     pub fn replay_change(&mut self, change: LogChange, segment: u64, applied_index: u64) {
         match change {
-            LogChange::None => {}
+            LogChange::None | LogChange::LastEntry(_) => {}
             LogChange::Discard => *self = Self::default(),
             LogChange::Append { first_index, entries } => {
                 if first_index <= self.base.index || first_index > self.last_index + 1 {
@@ -79,14 +79,6 @@ impl GroupLog {
 
     pub fn get_base_index(&self) -> u64 {
         self.base.index
-    }
-
-    pub fn is_empty(&self) -> bool {
-        self.runs.is_empty()
-    }
-
-    pub fn find_last_entry(&self) -> Option<EntryId> {
-        self.find_run(self.last_index).map(|run| EntryId { term: run.term, index: self.last_index })
     }
 
     fn get_first_cached_index(&self) -> u64 {

@@ -194,8 +194,9 @@ impl Group {
         if applied.term > state.term {
             (state.term, state.vote) = (applied.term, INVALID_ID);
         }
-        let has_stale_entries =
-            !log.attach_table(applied) && !mem::replace(&mut log, GroupLog::new(applied)).is_empty();
+        let is_attached = log.attach_table(applied);
+        let log = if is_attached { log } else { GroupLog::new(applied) };
+        let has_stale_entries = !is_attached && wal.find_last_entry(shard).is_some_and(|last| last != applied);
         let mut group = Self {
             shard,
             placement,

@@ -24,7 +24,7 @@ use pandofs_runtime::disk::File;
 use pandofs_transport::{ShardId, SiteMap};
 use serde::{Deserialize, Serialize};
 
-use crate::message::Entry;
+use crate::message::{Entry, EntryId};
 
 pub const FORMAT_VERSION: u32 = 1;
 pub const ALIGNMENT: usize = 512;
@@ -77,6 +77,8 @@ pub enum LogChange {
     },
     /// Removes all entries.
     Discard,
+    /// Changes nothing. Each segment repeats the last entry, whose own segment can be trimmed.
+    LastEntry(EntryId),
 }
 
 pub struct Header {

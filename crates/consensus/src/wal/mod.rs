@@ -22,6 +22,8 @@ use pandofs_runtime::count;
 use pandofs_runtime::disk::{Disk, File};
 use pandofs_transport::{ShardId, SiteMap};
 
+use crate::message::EntryId;
+
 const FILE_PREFIX: &str = "log-";
 const EXTENSIONS_PER_SEGMENT: u64 = 32;
 /// A read for a follower that lags yields about one full append, unless it has passed [`MAX_SCANNED_BYTES`] of the log before.
@@ -79,6 +81,7 @@ pub struct Wal {
     batch_segment: u64,
     /// The latest state of each group, for the first batch of a segment.
     states: BTreeMap<ShardId, HardState>,
+    last_entries: BTreeMap<ShardId, EntryId>,
     /// The latest site map.
     pub map: Option<SiteMap>,
     is_metadata_changed: bool,
@@ -95,10 +98,30 @@ impl Wal {
     /// Returns the position that must be durable for `record` to be durable.
     pub fn append_record(&mut self, record: Record) -> u64 {
         self.buffered_bytes += get_entry_bytes(&record);
-        self.states.insert(record.shard, record.state);
+        self.track_record(&record);
         self.batch.records.push(record);
         self.batch.position += 1;
         self.batch.position
+    }
+
+    fn track_record(&mut self, Record { shard, state, change }: &Record) {
+        self.states.insert(*shard, *state);
+        match *change {
+            LogChange::None => {}
+            LogChange::Append { first_index, ref entries } => {
+                let last = entries
+                    .last()
+                    .map(|last| EntryId { term: last.term, index: first_index + entries.len() as u64 - 1 });
+                self.last_entries.extend(last.map(|last| (*shard, last)));
+            }
+            LogChange::Discard => drop(self.last_entries.remove(shard)),
+            LogChange::LastEntry(last) => drop(self.last_entries.insert(*shard, last)),
+        }
+    }
+
+    /// The last entry that was appended since the log of `shard` was discarded, even if it is trimmed.
+    pub fn find_last_entry(&self, shard: ShardId) -> Option<EntryId> {
+        self.last_entries.get(&shard).copied()
     }
 
     /// Stores `map` atomically with the records of the next batch.
@@ -217,7 +240,8 @@ impl Wal {
         self.next_file_number = self.next_file_number.max(file_number + 1);
         self.segments.push_back(Segment { number: self.batch_segment, file_number, byte_count: 0 });
         self.open_file = None;
-        let records = self.states.iter().map(|(&shard, &state)| Record { shard, state, change: LogChange::None });
+        let get_change = |shard| self.last_entries.get(&shard).copied().map_or(LogChange::None, LogChange::LastEntry);
+        let records = self.states.iter().map(|(&shard, &state)| Record { shard, state, change: get_change(shard) });
         self.batch.records.extend(records);
         self.batch.map = self.map.clone();
         spare_file_number.is_none()

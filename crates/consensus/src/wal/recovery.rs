@@ -69,6 +69,7 @@ impl Wal {
             batch: Batch { sequence: batch.sequence + 1, map: None, records: Vec::new(), ..batch },
             batch_segment: next_segment,
             states: BTreeMap::new(),
+            last_entries: BTreeMap::new(),
             map: None,
             is_metadata_changed: false,
             is_writing: false,
@@ -89,7 +90,7 @@ impl Wal {
                 }
                 wal.map = map.or(wal.map);
                 for record in records {
-                    wal.states.insert(record.shard, record.state);
+                    wal.track_record(&record);
                     replay(segment, record);
                 }
             }

@@ -257,6 +257,37 @@ fn a_peer_that_returns_during_a_stop_is_no_second_witness() {
 }
 
 #[test]
+fn a_peer_that_returns_before_the_choice_of_witnesses_is_awaited_or_no_witness() {
+    let mut awaited_count = 0;
+    for (seed, roles @ [_, stale, third]) in (0..60).zip(ROLE_ORDERS.into_iter().cycle()) {
+        Simulation::run(seed, async |simulation| {
+            let mut cluster = Cluster::start(simulation, ConsensusOptions::default()).await;
+            cluster.begin_absence(stale, Absence::Isolated);
+            simulation.sleep(from_millis(2000)).await;
+            let end_isolation = async {
+                simulation.sleep(from_millis(seed / 6 * 10)).await;
+                simulation.heal_network();
+            };
+            join(cluster.stop_node(third), end_isolation).await;
+            cluster.begin_absence(stale, Absence::Isolated);
+            cluster.start_node(third);
+            let command_count = cluster.get_command_count();
+            cluster.run_load(100, from_millis(5000)).await;
+            if cluster.get_command_count() == command_count {
+                awaited_count += 1;
+                cluster.end_absence(stale);
+                cluster.run_load(100, from_millis(5000)).await;
+                return assert!(cluster.get_command_count() > command_count);
+            }
+            cluster.roll_back_beside(roles, Absence::Isolated).await;
+            cluster.end_absence(stale);
+            cluster.assert_no_commit().await;
+        });
+    }
+    assert!(awaited_count > 0, "no peer has returned before the choice");
+}
+
+#[test]
 fn a_stop_is_announced_after_slow_log_writes() {
     for seed in 0..5 {
         Simulation::run(seed, async |simulation| {

@@ -58,6 +58,8 @@ pub(crate) struct Directive {
     /// `None` until all shards have answered one poll of this topology leader.
     pub commits: Option<CommitVector>,
     pub audits: Audits,
+    /// The greatest one of all shards.
+    pub counter_limit: u64,
     pub should_trim: bool,
     /// Indexed by site.
     pub peer_merged: Vec<VersionVector>,
@@ -85,6 +87,7 @@ pub(crate) struct ShardReport {
     pub restored_sites: Vec<SiteId>,
     pub commits: CommitReport,
     pub pending_audit: Option<Audit>,
+    pub counter_limit: u64,
     pub received: VersionVector,
     pub complete: VersionVector,
     pub fetches: FetchReport,
@@ -241,6 +244,7 @@ impl Merges {
         let mut report = ShardReport {
             published: self.shards.get_replica(leader.shard).borrow().marks.published,
             watermark: leader.streams.get_log(self.shards.site).available.get(),
+            counter_limit: self.shards.get_replica(leader.shard).borrow().state.counter_limit,
             needs_maintenance: self.shards.get_application().needs_maintenance(leader.shard),
             demand: leader.admission.take_demand(now),
             is_checkpoint_overdue: self.shards.consensus.is_checkpoint_overdue(),

@@ -177,7 +177,7 @@ impl Shards {
     }
 
     /// Compares the shard of `leader` with the vector of `directive`, and stores that. A site without peers continues with
-    /// whatever it has.
+    /// whatever it has, and skips the counters that a shard may have used before a rollback.
     pub(crate) async fn check_rollback(
         &self,
         leader: &Leader,
@@ -192,6 +192,9 @@ impl Shards {
         if has_peers && (is_lost || stored.is_rolled_back || check.is_rolled_back.get()) {
             // This fails for a deposed leader, which lacks only the commits of its successor.
             return record_rollback(leader).await.map(|()| CommitReport::RolledBack);
+        }
+        if !has_peers {
+            leader.follow_counter_limit(directive.counter_limit, !check.is_intact());
         }
         if !has_peers || directive.audits.finished.contains(&leader.get_audit()) {
             check.is_intact.set(true);

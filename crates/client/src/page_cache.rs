@@ -84,6 +84,8 @@ pub(crate) struct Pages {
     edit_lock: Mutex<()>,
     /// The error of the last refused write-back, and the client's last number at that time. The cache does not repeat it.
     pub write_back_error: Cell<Option<(Error, u64)>>,
+    /// Whether the write-through cache can lack the next edit.
+    is_cache_distrusted: Cell<bool>,
     pub has_been_mapped: Cell<bool>,
     /// A commit has changed the file while another client had its claim, and that client may not know yet.
     pub is_mapped_elsewhere: Cell<bool>,
@@ -136,6 +138,11 @@ impl File {
         caches.retain(|other| other.upgrade().is_some_and(|other| !Rc::ptr_eq(&other, &cache)));
         caches.push(Rc::downgrade(&cache));
         self.write_through_cache = is_write_through.then_some(cache);
+    }
+
+    /// Declares that the write-through cache can have lost the next edit, which then invalidates it.
+    pub fn distrust_cache(&self) {
+        self.state.pages.is_cache_distrusted.set(true);
     }
 
     /// Call when the cache starts a read, so that no other thread replaces its pages meanwhile.
@@ -209,6 +216,7 @@ impl File {
     ) -> Result<(), Error> {
         self.client.start_effect()?;
         let (state, first_offset) = (&self.state, range.start.min(self.get_size()));
+        let current_cache = current_cache.filter(|_| !state.pages.is_cache_distrusted.take());
         let old = if current_cache.is_none() { state.take_cached_snapshot(&range) } else { None };
         edit(&state.editor)?;
         state.pages.start_invalidation(first_offset, self.get_size(), current_cache);

@@ -162,6 +162,9 @@ impl Context {
         }
         let fills_cache = !file.is_direct && flags.0 & libc::O_DIRECT == 0;
         drop(file.node.cached_write_lock.lock().await);
+        if fills_cache {
+            file.node.fills.record_fill(self.thread_id, range.clone());
+        }
         let data =
             self.use_file(&file).read_bytes(offset, length as usize, fills_cache).await.inspect_err(|&error| {
                 if u64::from(length) <= PAGE_BYTES {
@@ -213,6 +216,10 @@ impl Context {
         node.record_size_request(self.thread_id);
         node.longer_content.take();
         let guard = if file.is_direct { None } else { Some(node.cached_write_lock.lock().await) };
+        let is_overtaken = node.fills.record_write(self.thread_id, offset..end) && !file.is_direct;
+        if is_overtaken {
+            file.distrust_cache();
+        }
         let call = SystemCall::read(&self.mount, self.thread_id).await;
         let mut has_further_part = false;
         let is_append = call.and_then(|call| call.get_append_flag()).unwrap_or(flags.0 & libc::O_APPEND != 0);
@@ -222,7 +229,7 @@ impl Context {
             self.use_file(&file).write_at(offset, &data).await?;
         }
         drop(guard);
-        if is_append && !file.is_direct && self.use_file(&file).commit_for_followers().await {
+        if is_append && !file.is_direct && self.use_file(&file).commit_for_followers().await || is_overtaken {
             let _ = self.client.get_runtime().run_with_timeout(LOCKED_PAGE_TIMEOUT, node.wait_for_invalidation()).await;
         }
         node.has_pages.set(true);

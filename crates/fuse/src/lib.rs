@@ -29,6 +29,7 @@ mod negotiation;
 mod nodes;
 mod notifications;
 mod open_node;
+mod page_fills;
 mod page_notifications;
 mod page_versions;
 mod polling;

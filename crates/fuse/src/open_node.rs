@@ -18,6 +18,7 @@ use crate::context::MountState;
 use crate::files::OpenFile;
 use crate::kernel_cache::NotificationKind;
 use crate::nodes::NodeId;
+use crate::page_fills::PageFills;
 use crate::page_notifications::TargetSize;
 
 /// Far longer than it takes a request from the device to the event loop.
@@ -67,6 +68,7 @@ pub(crate) struct OpenNode {
     pub write_back_lock: RwLock<()>,
     /// Held until the client has a cached write. The kernel can drop its pages meanwhile, and must not get the old bytes again.
     pub cached_write_lock: Mutex<()>,
+    pub fills: PageFills,
     /// Whether the kernel has ignored a new mode or owner.
     has_outdated_ownership: Cell<bool>,
     /// Counts the write-backs, and the releases of mappable handles.
@@ -94,6 +96,7 @@ impl OpenNode {
             has_pages: Cell::new(false),
             write_back_lock: RwLock::new(()),
             cached_write_lock: Mutex::new(()),
+            fills: PageFills::default(),
             has_outdated_ownership: Cell::new(false),
             write_back_count: Cell::new(0),
             truncation_lock: RwLock::new(()),

@@ -13,8 +13,7 @@ of displaced content uses samples too.
 Rejected on paper: advancing the hybrid clock with the monotonic one. Leaders observe lease ends and ceilings that are in the
 future, so it would drift ahead without bound.
 
-**Cost.** Two samples a second for each shard. They are in memory, so the lag can still be too low if all replicas of a shard
-restart after such a correction.
+**Cost.** Two samples a second for each shard. They are in memory, which left [a gap](bug-lag-is-understated-after-restart.md).
 
 **Tests.** `clock_steps.rs` of the client; the cases `lag_is_understated_after_clock_correction`,
 `clock_excursion_inflates_lag` and `clock_excursion_stops_collection`.

@@ -12,3 +12,4 @@ version does not end in a partition either.
 **Cost.** None of its own.
 
 **Test.** The case `sync_across_partition_passes_rewritten_file`.
+`sync_passes_prompt_rewrite` shows the same loss when the truncation overtakes the announcement.

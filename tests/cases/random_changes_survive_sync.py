@@ -1,7 +1,8 @@
 #!/usr/bin/env python3
 """On a link of 40 Mbit/s, austin overwrites, replaces, renames and deletes large files at random, and races with munich on
 others. It then runs `sync` while a job keeps replacing the files faster than the link ships them. As soon as `sync` succeeds,
-austin is destroyed and retired. SEED and STEP_COUNT vary the run. Control: the job does not run.
+austin is destroyed and retired. SEED and STEP_COUNT vary the run. With KEEPS_DELETIONS=1 the job recreates no path.
+Control: the job does not run.
 Right outcome: munich reads every byte. Each path has its content from before the `sync` or a later one, and each race has
 kept both versions. A path that was absent then stays absent, unless the job has recreated it: if that file is lost, the path is
 empty or has content that it once had."""
@@ -18,6 +19,7 @@ SEED = int(os.environ.get("SEED", "1"))
 STEP_COUNT = int(os.environ.get("STEP_COUNT", "20"))
 NAMES = ["a", "b", "one/a", "two/a"]
 RACE_COUNT = 3
+KEEPS_DELETIONS = os.environ.get("KEEPS_DELETIONS") == "1"
 
 
 class Workload:
@@ -81,10 +83,12 @@ def check_survival(work_directory: Path) -> Result:
         states.append(dict(workload.contents))
     allowed_contents = {name: [workload.contents.get(name)] for name in NAMES}
     absent_names = [name for name in NAMES if name not in workload.contents]
+    job_names = [name for name in NAMES if not (KEEPS_DELETIONS and name in absent_names)]
+    assert absent_names or not KEEPS_DELETIONS, f"{SEED=} deletes no path"
     sync = subprocess.Popen([BINARY, "sync", workload.austin, "--timeout", "150"], stdout=subprocess.DEVNULL)
     while not wait_until(lambda: sync.poll() is not None, 0.7):
         if not IS_CONTROL:
-            name = workload.generator.choice(NAMES)
+            name = workload.generator.choice(job_names)
             allowed_contents[name].append(workload.replace_file(name))
             if name in absent_names:
                 absent_names.remove(name)

@@ -18,6 +18,7 @@
 //! that version: its origin keeps them. Before that, every chunk node stores `E` durably, so a fetch of the page that is in
 //! progress protects the children in `E` or fetches them again.
 
+use std::cell::RefCell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
 use std::rc::Rc;
@@ -26,7 +27,7 @@ use futures_util::StreamExt;
 use futures_util::future::join_all;
 use futures_util::stream::FuturesUnordered;
 use pandofs_runtime::HashSet;
-use pandofs_transport::{NodeId, Service, SiteId};
+use pandofs_transport::{NodeId, REPLICA_COUNT, Service, SiteId};
 use tokio::sync::OnceCell;
 
 use crate::chunk::{ChunkId, Fingerprint};
@@ -65,6 +66,9 @@ pub trait References {
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct NodePoll {
     nodes: Vec<(NodeId, NodeState)>,
+    silent_count: usize,
+    /// The nodes that have lost data. One that is being added has had none.
+    emptied_count: usize,
     peer_leases: PeerLeases,
 }
 
@@ -90,12 +94,22 @@ impl NodePoll {
         self.nodes.iter().map(|(_, state)| state.incarnation).collect()
     }
 
+    /// Whether all replicas of a chunk can be on nodes that do not answer.
+    pub fn has_silent_replica_set(&self) -> bool {
+        self.silent_count >= REPLICA_COUNT
+    }
+
+    /// Whether they can be on nodes that do not answer or have lost data.
+    pub fn is_loss_possible(&self) -> bool {
+        self.silent_count + self.emptied_count >= REPLICA_COUNT
+    }
+
     /// Whether a round would free nothing, because the leases of another site are unknown.
     pub fn is_blocked_by_peer(&self) -> bool {
         self.is_blocked_by(&self.peer_leases)
     }
 
-    /// The leases of a silent site lapse when a disk is full, or this site would refuse writes until that one returns.
+    /// The last known leases of a silent site suffice when a disk is full, or this site would refuse writes until that one returns.
     fn is_blocked_by(&self, peer_leases: &PeerLeases) -> bool {
         !self.has_full_disk() && peer_leases.values().any(Option::is_none)
     }
@@ -199,13 +213,18 @@ impl Traversal<'_> {
 pub struct Collector {
     replicas: Rc<Replicas>,
     mark_capacity: usize,
+    last_peer_leases: RefCell<BTreeMap<SiteId, BTreeSet<Subtree>>>,
 }
 
 impl Collector {
     /// `client` must have a node's certificate. The references are scanned once per `mark_capacity` live chunks, each of
     /// which takes up to 16 bytes of memory.
     pub fn new(client: &ChunkClient, mark_capacity: usize) -> Self {
-        Self { replicas: client.replicas.create_for_service(Service::ChunkPeer), mark_capacity: mark_capacity.max(1) }
+        Self {
+            replicas: client.replicas.create_for_service(Service::ChunkPeer),
+            mark_capacity: mark_capacity.max(1),
+            last_peer_leases: RefCell::default(),
+        }
     }
 
     /// `peer_sites` are the other sites that are not retired.
@@ -215,8 +234,32 @@ impl Collector {
             _ => None,
         };
         let peer_leases = self.list_peer_leases(peer_sites.iter()).await;
-        let nodes = list_members(&self.replicas.membership, self.replicas.site).into_iter();
-        NodePoll { nodes: join_all(nodes.map(poll_node)).await.into_iter().flatten().collect(), peer_leases }
+        let members = list_members(&self.replicas.membership, self.replicas.site);
+        let nodes = Vec::from_iter(join_all(members.iter().copied().map(poll_node)).await.into_iter().flatten());
+        let previous_sets = &self.replicas.membership.get_map(self.replicas.site).chunk_nodes.previous;
+        let is_emptied = |(node, state): &&(NodeId, NodeState)| {
+            state.has_lost_data && previous_sets.iter().all(|indexes| indexes.contains(&node.index))
+        };
+        NodePoll {
+            emptied_count: nodes.iter().filter(is_emptied).count(),
+            silent_count: members.len() - nodes.len(),
+            nodes,
+            peer_leases,
+        }
+    }
+
+    /// Replaces the last known leases of `peer_sites`, which are outdated after another node has been the collector.
+    pub async fn reload_peer_leases(&self, peer_sites: &[SiteId]) {
+        self.last_peer_leases.take();
+        self.list_peer_leases(peer_sites.iter()).await;
+    }
+
+    /// Tells the nodes that the site's files were checked after `poll`.
+    pub async fn confirm_audit(&self, poll: &NodePoll) {
+        let confirm_node = async |&(node, NodeState { incarnation, .. }): &(NodeId, NodeState)| {
+            self.replicas.send_query(node, &Request::ConfirmAudit { incarnation }).await
+        };
+        join_all(poll.nodes.iter().filter(|(_, state)| state.has_lost_data).map(confirm_node)).await;
     }
 
     /// Removes the nodes that do not answer from `poll`: they would not protect chunks that are too new to be leased.
@@ -245,7 +288,10 @@ impl Collector {
         }
         let (mut next_start, mut has_deferred, mut nodes) =
             (Some(0), peer_leases != poll.peer_leases, poll.nodes.clone());
-        leases.extend(peer_leases.into_values().flatten().flatten());
+        for site in peer_leases.keys() {
+            let Some(site_leases) = self.last_peer_leases.borrow().get(site).cloned() else { return Ok(true) };
+            leases.extend(site_leases);
+        }
         let traversal = Traversal { replicas: &self.replicas, epoch, is_epoch_stored: OnceCell::new() };
         let mut leased = BTreeSet::new();
         let mark_leased = |fingerprint| leased.extend([fingerprint]);
@@ -286,6 +332,8 @@ impl Collector {
                 }
             }
         }
+        let answers = leases.iter().filter_map(|(&site, site_leases)| Some((site, site_leases.clone()?)));
+        self.last_peer_leases.borrow_mut().extend(answers);
         leases
     }
 

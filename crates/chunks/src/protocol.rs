@@ -98,6 +98,10 @@ pub enum Request {
         epoch: u64,
         placement_epoch: u64,
     },
+    /// Clears [`NodeState::has_lost_data`], if the node still has `incarnation`.
+    ConfirmAudit {
+        incarnation: u64,
+    },
 }
 
 impl Request {
@@ -125,6 +129,7 @@ impl Request {
         !matches!(
             self,
             Self::GetState
+                | Self::ConfirmAudit { .. }
                 | Self::ListLeases { .. }
                 | Self::ListSiteLeases { .. }
                 | Self::Sweep { .. }
@@ -144,6 +149,8 @@ pub struct NodeState {
     /// Counts new records and changes of leases.
     pub change_count: u64,
     pub has_chunks: bool,
+    /// It has started without any segment, or without some that it had.
+    pub has_lost_data: bool,
     pub is_full: bool,
     /// At the recent rate of writes, the disk is full within a few rounds.
     pub is_filling: bool,

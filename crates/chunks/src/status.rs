@@ -13,6 +13,8 @@ pub struct ChunkStatus {
     pub is_balanced: bool,
     /// The index of a node, if what that node lacks is the only reason why `is_balanced` is false.
     pub only_incomplete_peer: Option<u16>,
+    /// `is_balanced` omits the writes of up to this long ago.
+    pub unchecked_milliseconds: u64,
     /// Whether the last write was refused for lack of space.
     pub is_full: bool,
     pub counters: ChunkCounters,

@@ -6,10 +6,10 @@ use std::time::Duration;
 
 use futures_util::future::join_all;
 use futures_util::{StreamExt, stream};
-use pandofs_transport::{NodeId, REPLICA_COUNT, SiteId};
+use pandofs_transport::{NodeId, SiteId};
 
 use crate::chunk::ChunkId;
-use crate::placement::{list_chunk_nodes, list_members, place_chunk};
+use crate::placement::{list_chunk_nodes, list_members, list_previous_nodes, place_chunk};
 use crate::protocol::MAX_BATCH_LENGTH;
 use crate::replicas::{QUORUM, Replicas};
 use crate::{ChunkClient, ChunkError, Manifest};
@@ -98,11 +98,28 @@ impl Replicas {
     }
 
     /// Those of `chunks` that none of their replicas at this site confirms. It protects no chunk from a sweep.
-    pub async fn list_unconfirmed_chunks(&self, mut chunks: Vec<ChunkId>) -> Vec<ChunkId> {
-        for rank in 0..REPLICA_COUNT {
+    pub async fn list_unconfirmed_chunks(&self, chunks: Vec<ChunkId>) -> Vec<ChunkId> {
+        let list_current = |chunk: &_| place_chunk(&self.membership, self.site, chunk).to_vec();
+        let chunks = self.omit_confirmed_chunks(chunks, list_current).await;
+        let chunks =
+            self.omit_confirmed_chunks(chunks, |chunk| list_previous_nodes(&self.membership, self.site, chunk)).await;
+        // A chunk can have moved between those probes.
+        self.omit_confirmed_chunks(chunks, list_current).await
+    }
+
+    async fn omit_confirmed_chunks(
+        &self,
+        mut chunks: Vec<ChunkId>,
+        list_nodes: impl Fn(&ChunkId) -> Vec<NodeId>,
+    ) -> Vec<ChunkId> {
+        let (mut unconfirmed, mut rank) = (Vec::new(), 0);
+        while !chunks.is_empty() {
             let mut chunks_by_node = BTreeMap::<_, Vec<_>>::new();
             for chunk in chunks {
-                chunks_by_node.entry(place_chunk(&self.membership, self.site, &chunk)[rank]).or_default().push(chunk);
+                match list_nodes(&chunk).get(rank) {
+                    Some(&node) => chunks_by_node.entry(node).or_default().push(chunk),
+                    None => unconfirmed.push(chunk),
+                }
             }
             let searches = chunks_by_node.into_iter().map(async |(node, chunks)| {
                 let mut flags = Vec::new();
@@ -114,7 +131,8 @@ impl Replicas {
                 chunks.into_iter().zip(flags).filter_map(|(chunk, is_present)| (!is_present).then_some(chunk))
             });
             chunks = join_all(searches).await.into_iter().flatten().collect();
+            rank += 1;
         }
-        chunks
+        unconfirmed
     }
 }

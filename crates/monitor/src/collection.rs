@@ -9,8 +9,8 @@ use futures_util::FutureExt;
 use futures_util::future::{Either, join, join_all, join3, select};
 use futures_util::lock::Mutex;
 use pandofs_client::{Client, Credentials, Statistics};
+use pandofs_progress::{AuditState, SitePosition, SiteProgress, format_site_name, get_site_progress};
 use pandofs_progress::{SITE_QUERY_TIMEOUT, list_active_sites};
-use pandofs_progress::{SitePosition, SiteProgress, format_site_name, get_site_progress};
 use pandofs_server::{NodeStatus, get_node_status};
 use pandofs_store::import::list_unimported_sites;
 use pandofs_transport::{Layout, NodeId, ShardId, ShardRouter, SiteId, SiteMap};
@@ -159,6 +159,7 @@ impl SiteAnswers {
             blocking_sites: list_names(|position| &position.blocking_sites),
             awaited_sites: list_names(|position| &position.awaited_sites),
             damaged_file_count: self.progress.position.as_ref().map(|position| position.damaged_file_count),
+            is_audit_due: position.is_some_and(|position| position.audit_state == AuditState::Due),
             job_failure: self.progress.position.as_ref().and_then(|position| position.job_failure.clone()),
             restored_sites: list_names(|position| &position.restored_sites),
             emptied_sites: emptied_sites.iter().copied().map(get_name).collect(),
@@ -185,8 +186,12 @@ impl SiteAnswers {
     /// The time since the newest timestamp of this site through which any peer holds everything.
     fn estimate_loss(&self, peers: &[&Self], now: u64) -> Option<LossReport> {
         let positions = peers.iter().filter_map(|peer| peer.progress.position.as_ref());
-        let newest = positions.map(|position| position.complete.get(self.site)).max().filter(|&time| time > 0)?;
-        Some(LossReport { seconds: Duration::from_nanos(now.checked_sub(newest)?).as_secs_f64(), bytes: None })
+        let newest =
+            positions.clone().map(|position| position.complete.get(self.site)).max().filter(|&time| time > 0)?;
+        // The timestamp is too late if a clock was ahead.
+        let silence_time = positions.filter_map(|position| position.silence_times.get(self.site.to_index())).min();
+        let age = Duration::from_nanos(now.checked_sub(newest)?).max(silence_time.copied().unwrap_or_default());
+        Some(LossReport { seconds: age.as_secs_f64(), bytes: None })
     }
 
     /// Omits the replicas that wait for two nodes, which have no quorum in any case.

@@ -229,6 +229,14 @@ fn list_site_problems(site: &SiteReport, now: f64) -> Vec<Problem> {
             action,
         ));
     }
+    if site.is_audit_due && site.file_count != Some(0) {
+        let description = "checking for lost file data, because three nodes have lost data or do not answer";
+        problems.push(create_problem(
+            Degraded,
+            description.into(),
+            "Keep the disks of those nodes until the check has ended.",
+        ));
+    }
     for rule in &NODE_RULES {
         let names = format_names(site.nodes.iter().filter(|node| (rule.is_affected)(node, now)).map(|node| &node.name));
         if !names.is_empty() {

@@ -63,6 +63,8 @@ pub struct SiteReport {
     pub job_failure: Option<String>,
     /// The files with data of which the site has lost all replicas.
     pub damaged_file_count: Option<u64>,
+    /// Whether that count can be too low.
+    pub is_audit_due: bool,
     /// The added sites that have served calls, and have lost all their data since.
     pub emptied_sites: Vec<String>,
     /// The sites whose retirement has started, but is not finished at this site.

@@ -40,6 +40,7 @@ pub fn create_sites(site_count: usize, node_count: usize) -> Vec<SiteReport> {
             blocking_sites: Some(Vec::new()),
             job_failure: None,
             damaged_file_count: Some(0),
+            is_audit_due: false,
             awaited_sites: Some(Vec::new()),
             restored_sites: Some(Vec::new()),
             emptied_sites: Vec::new(),

@@ -24,6 +24,7 @@ use crate::rows::{list_manifest_ranges, list_row_manifests};
 
 /// A round is followed by a pause of this many times its scan.
 const PAUSE_FACTOR: u32 = 10;
+const LEADER_POLL_INTERVAL: Duration = Duration::from_millis(100);
 /// The marks take at most 64 MiB.
 const MARK_CAPACITY: usize = 1 << 22;
 
@@ -45,27 +46,30 @@ pub(crate) struct ContentCollector {
     scan_time: Duration,
     /// What the site had merged at recent rounds, from the last one that is older than the retention time.
     merge_history: VecDeque<(Duration, VersionVector)>,
-    audit: ContentAudit,
 }
 
 impl ContentCollector {
     pub fn start(store: Rc<Store>, chunks: &Rc<ChunkClient>, interval: Duration) {
         let runtime = store.router.runtime.clone();
+        runtime.spawn(ContentAudit::new(store.clone(), chunks.clone(), interval).run_audits());
         let mut this = Self {
             collector: Collector::new(chunks, MARK_CAPACITY),
             collected_state: None,
             scan_time: Duration::ZERO,
             merge_history: VecDeque::new(),
-            audit: ContentAudit::new(store.clone(), chunks.clone()),
             store,
         };
         runtime.clone().spawn(async move {
             loop {
-                runtime.sleep(interval.max(std::mem::take(&mut this.scan_time) * PAUSE_FACTOR)).await;
-                if !this.store.shards.is_leading(ShardId::TOPOLOGY) {
-                    this.audit.forget_result();
-                } else if let Err(error) = this.run_round().await {
-                    tracing::warn!("cannot collect unreferenced chunks: {error}");
+                let leadership_start = wait_for_leadership(&this.store).await;
+                this.collector.reload_peer_leases(&this.store.attachments.list_active_peers()).await;
+                loop {
+                    runtime.sleep(interval.max(std::mem::take(&mut this.scan_time) * PAUSE_FACTOR)).await;
+                    if !is_leading_since(&this.store, leadership_start) {
+                        break;
+                    } else if let Err(error) = this.run_round().await {
+                        tracing::warn!("cannot collect unreferenced chunks: {error}");
+                    }
                 }
             }
         });
@@ -74,7 +78,6 @@ impl ContentCollector {
     async fn run_round(&mut self) -> Result<(), RoundError> {
         let store = &self.store;
         let mut poll = self.collector.poll_nodes(&store.attachments.list_active_peers()).await;
-        self.audit.run_if_due(&poll, &mut self.scan_time).await?;
         if !poll.has_chunks() || poll.is_blocked_by_peer() {
             return Ok(());
         }
@@ -138,6 +141,20 @@ impl ContentCollector {
         };
         run_with_snapshots(store, snapshots, round).await?
     }
+}
+
+/// Returns when the term of this node as topology leader began.
+async fn wait_for_leadership(store: &Store) -> Duration {
+    loop {
+        store.router.runtime.sleep(LEADER_POLL_INTERVAL).await;
+        if let Some(leadership_start) = store.shards.get_leadership_start(ShardId::TOPOLOGY) {
+            return leadership_start;
+        }
+    }
+}
+
+fn is_leading_since(store: &Store, leadership_start: Duration) -> bool {
+    store.shards.get_leadership_start(ShardId::TOPOLOGY) == Some(leadership_start)
 }
 
 async fn list_awaited_manifests(store: &Store, snapshot: &SiteSnapshot) -> Result<Vec<Manifest>, RoundError> {

@@ -5,8 +5,8 @@ mod retirement;
 mod wait;
 
 pub use position::{
-    Lag, ProgressReply, ProgressRequest, SitePosition, SiteProgress, SyncError, format_site_name, get_site_names,
-    get_site_position, get_site_progress,
+    AuditState, Lag, ProgressReply, ProgressRequest, SitePosition, SiteProgress, SyncError, format_site_name,
+    get_site_names, get_site_position, get_site_progress,
 };
 pub use retirement::{
     RetireRequest, Retirement, Retirements, SITE_QUERY_TIMEOUT, confirm_recovery, list_active_sites, retire_sites,

@@ -12,6 +12,17 @@ use crate::Retirements;
 
 pub(crate) const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(1);
 
+/// Whether [`SitePosition::damaged_file_count`] can be too low.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum AuditState {
+    #[default]
+    Current,
+    /// A new leader has not polled its nodes yet.
+    Unknown,
+    /// As many nodes as a chunk has replicas have lost data or do not answer, and the files were not checked since.
+    Due,
+}
+
 /// How far one site has merged the others.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct SitePosition {
@@ -23,6 +34,8 @@ pub struct SitePosition {
     pub complete: VersionVector,
     /// The sites from which no message has arrived directly for some seconds.
     pub silent_sites: Vec<SiteId>,
+    /// The time since the last direct message of each site. Empty in a position that another site has heard.
+    pub silence_times: Vec<Duration>,
     /// The sites whose acknowledgement garbage collection has awaited for some seconds.
     pub blocking_sites: Vec<SiteId>,
     /// The sites, possibly including this one, that were found to have lost history. Nothing is exchanged with them.
@@ -33,6 +46,7 @@ pub struct SitePosition {
     pub job_failure: Option<String>,
     /// The files with data that the site has held, and of which it has lost all replicas.
     pub damaged_file_count: u64,
+    pub audit_state: AuditState,
     pub retirements: Retirements,
     /// The number of sites that this one knows, retired ones included.
     pub site_count: u16,
@@ -79,7 +93,7 @@ pub enum SyncError {
     Unavailable { site: SiteId, shard: ShardId },
     #[error("site {} does not yet hold all writes of site {}", site.0, origin.0)]
     Behind { site: SiteId, origin: SiteId },
-    #[error("site {} has lost all replicas of some file data", site.0)]
+    #[error("site {} has lost all replicas of some file data, or is checking for that", site.0)]
     Damaged { site: SiteId },
     #[error("site {} was restored from an old backup, so its later writes reach no other site", site.0)]
     Restored { site: SiteId },
@@ -117,7 +131,9 @@ impl SyncError {
             Self::Restored { site } => {
                 format!("{} was restored from an old backup, so its later writes reach no other site", get_name(site))
             }
-            Self::Damaged { site } => format!("{} has lost all replicas of some file data", get_name(site)),
+            Self::Damaged { site } => {
+                format!("{} has lost all replicas of some file data, or is checking for that", get_name(site))
+            }
             Self::Behind { site, origin } => {
                 format!("{} does not yet hold all writes of {}", get_name(site), get_name(origin))
             }

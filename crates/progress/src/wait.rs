@@ -10,7 +10,7 @@ use pandofs_transport::ShardRouter;
 use pandofs_types::{ShardId, SiteId, VersionVector};
 
 use crate::position::{ATTEMPT_TIMEOUT, get_reported_position, send_request};
-use crate::{ProgressRequest, SitePosition, SyncError, get_site_position};
+use crate::{AuditState, ProgressRequest, SitePosition, SyncError, get_site_position};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(25);
 const ANNOUNCEMENT_INTERVAL: Duration = Duration::from_secs(1);
@@ -112,7 +112,7 @@ async fn wait_for_positions(
                 let reached = if requirement == Requirement::Merged { position.merged } else { position.complete };
                 match required.iterate().find(|&(origin, timestamp)| origin != site && reached.get(origin) < timestamp)
                 {
-                    None if position.damaged_file_count == 0
+                    None if position.damaged_file_count == 0 && position.audit_state == AuditState::Current
                         || matches!(requirement, Requirement::Merged | Requirement::Fetched) =>
                     {
                         break;

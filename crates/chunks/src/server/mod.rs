@@ -126,6 +126,7 @@ impl ChunkServer {
             reclaimable_bytes: segments.iter().map(|(_, usage)| usage.written_bytes - usage.live_bytes).sum(),
             is_balanced: incomplete_peers.as_ref().is_some_and(Vec::is_empty),
             only_incomplete_peer: if let Some(&[index]) = incomplete_peers.as_deref() { Some(index) } else { None },
+            unchecked_milliseconds: self.repair.get_unprobed_time().as_millis() as u64,
             is_full: self.store.is_full(),
             counters: *self.store.counters.borrow(),
         }
@@ -175,6 +176,7 @@ impl ChunkServer {
         match request {
             Request::Ping | Request::GetUsage | Request::GetStatus | Request::GetState | Request::ListLinks => true,
             Request::ListLeases { .. } | Request::Balance { .. } | Request::StoreEpoch { .. } => true,
+            Request::ConfirmAudit { .. } => true,
             Request::ListSiteLeases { site } => site.to_index() < self.layout.sites.len(),
             Request::RenewLease { subtrees, .. } => are_valid_subtrees(subtrees, MAX_HEIGHT),
             Request::Sweep { batch, .. } => batch.referenced.is_sorted() && batch.leased.is_sorted(),
@@ -270,6 +272,7 @@ impl ChunkServer {
                 incarnation: self.incarnation,
                 change_count: self.store.get_added_count()
                     + self.leases.expire_leases(self.runtime.get_monotonic_time()),
+                has_lost_data: self.store.has_lost_data.get(),
                 has_chunks: self.get_status().stored_bytes > 0,
                 is_full: self.store.is_full(),
                 is_filling: self.store.space_forecast.borrow().is_filling(self.runtime.get_monotonic_time()),
@@ -288,6 +291,10 @@ impl ChunkServer {
             }
             Request::Sweep { incarnation, .. } if incarnation != self.incarnation => return Err(CallError::Rejected),
             Request::Sweep { batch, .. } => Reply::Swept { has_deferred: self.store.sweep_chunks(&batch).await },
+            Request::ConfirmAudit { incarnation } => {
+                self.store.has_lost_data.update(|has_lost_data| has_lost_data && incarnation != self.incarnation);
+                Reply::Done
+            }
             Request::StoreEpoch { .. } => {
                 to_reply(Box::pin(self.store.index.write_checkpoint()).await.map_err(|_| ChunkError::NoQuorum))
             }

@@ -9,7 +9,7 @@
 //! The receiver of a chunk pulls it. A node misses writes when it is overloaded, and a push from each holder would then
 //! multiply its load.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
 use std::rc::Rc;
 use std::time::Duration;
@@ -44,6 +44,8 @@ pub struct Repair {
     local_repairs: SingleFlight<ChunkId, ()>,
     copies: SingleFlight<ChunkId, Result<(), ChunkError>>,
     slots: Semaphore,
+    /// The records from before this time have had their first probes. `None` if all have.
+    probed_until: Cell<Option<Duration>>,
     /// Notified when the peer has failed to confirm a record.
     peer_signals: RefCell<BTreeMap<NodeId, Rc<Notify>>>,
 }
@@ -53,7 +55,16 @@ impl Repair {
         let local_repairs = SingleFlight::new(replicas.runtime.clone());
         let copies = SingleFlight::new(replicas.runtime.clone());
         let slots = Semaphore::new(REPAIR_CONCURRENCY);
-        Rc::new(Self { node, store, replicas, local_repairs, copies, slots, peer_signals: RefCell::default() })
+        Rc::new(Self {
+            node,
+            store,
+            replicas,
+            local_repairs,
+            copies,
+            slots,
+            probed_until: Cell::new(None),
+            peer_signals: RefCell::default(),
+        })
     }
 
     /// Replaces this node's replica of `chunk` in the background, if another node of the site has an intact one.
@@ -152,11 +163,14 @@ impl Repair {
         let index = &self.store.index;
         loop {
             let (mut position, end) = (index.get_confirmed_position(), index.get_end());
+            let start_time = self.replicas.runtime.get_monotonic_time();
             let restamped_chunks = self.store.restamped_chunks.take();
             if position >= end && restamped_chunks.is_empty() {
+                self.probed_until.set(None);
                 self.store.records_added.notified().await;
                 continue;
             }
+            self.probed_until.update(|time| time.or(Some(start_time)));
             self.replicas.runtime.sleep(REPAIR_DELAY).await;
             while position < end {
                 let records = index.list_records(position..end);
@@ -173,7 +187,12 @@ impl Repair {
                     self.probe_peers(&records, retain_epoch).await;
                 }
             }
+            self.probed_until.set(Some(start_time));
         }
+    }
+
+    pub fn get_unprobed_time(&self) -> Duration {
+        self.probed_until.get().map_or(Duration::ZERO, |time| self.replicas.runtime.get_monotonic_time() - time)
     }
 
     /// Records which peers fail to confirm `records`. One that is down does not hold back the others.

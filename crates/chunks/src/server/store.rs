@@ -53,6 +53,8 @@ pub struct Store {
     pub compaction_requested: Notify,
     /// Set when a chunk may be missing from one of its nodes, or may not belong here.
     pub needs_balancing: Cell<bool>,
+    /// See [`crate::protocol::NodeState::has_lost_data`].
+    pub has_lost_data: Cell<bool>,
     pub queue: WriteQueue,
     /// Also notified when `restamped_chunks` grows.
     pub records_added: Notify,
@@ -90,6 +92,7 @@ impl Store {
             counters: RefCell::default(),
             compaction_requested: Notify::new(),
             needs_balancing: Cell::new(true),
+            has_lost_data: Cell::new(false),
             segments: Arc::new(Segments::new(disk)),
             tail: Mutex::default(),
             queue: WriteQueue::default(),
@@ -314,6 +317,7 @@ impl Store {
     async fn recover_index(&self) -> io::Result<u64> {
         let end = self.index.get_end();
         let mut segments = self.access_disk(Segments::list_segments).await?;
+        self.has_lost_data.set(segments.is_empty());
         self.remove_lost_records(&segments).await?;
         segments.retain(|&segment| segment >= end.segment);
         for &segment in &segments {
@@ -350,6 +354,7 @@ impl Store {
             }
         }
         if lost_count > 0 {
+            self.has_lost_data.set(true);
             tracing::warn!("the segments of {lost_count} chunks are missing or truncated");
         }
         Ok(())

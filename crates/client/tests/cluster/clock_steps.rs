@@ -82,3 +82,23 @@ fn timestamps_that_stand_still_neither_inflate_the_lag_nor_stop_collection() {
         }
     });
 }
+
+#[test]
+fn the_lag_covers_a_write_after_a_clock_is_set_back_and_all_nodes_restart() {
+    run_test(3, async |fixture| {
+        let cluster = &fixture.cluster;
+        cluster.wait_for_replication().await;
+        cluster.simulation.cut_link(AUSTIN, MUNICH);
+        fixture.set_austin_clock(HOUR_NANOSECONDS / 60);
+        fixture.create_client(AUSTIN).write_file(b"f", b"content").await.unwrap();
+        cluster.simulation.sleep(5 * SECOND).await;
+        fixture.set_austin_clock(0);
+        for age in [30, 60, 90] {
+            cluster.simulation.sleep(20 * SECOND).await;
+            cluster.layout.list_nodes(AUSTIN).for_each(|node| cluster.restart_node(node));
+            cluster.simulation.sleep(10 * SECOND).await;
+            let lag = fixture.get_lag_seconds().await;
+            assert!((age + 5..age + 70).contains(&lag), "lag={lag}, age={age}");
+        }
+    });
+}

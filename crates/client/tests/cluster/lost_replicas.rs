@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use pandofs_progress::{get_site_position, wait_for_replication};
+use pandofs_progress::{SyncError, get_site_position, wait_for_replication};
 
 use crate::fixture::{AUSTIN, MUNICH, run_test};
 
@@ -33,6 +33,24 @@ fn a_site_reports_its_lost_replicas_until_it_has_fetched_them_again() {
         simulation.cut_link(AUSTIN, MUNICH);
         for (_, name, content) in &files {
             assert!(fixture.create_client(MUNICH).read_file(*name).await.unwrap() == content);
+        }
+    });
+}
+
+#[test]
+fn sync_fails_from_the_loss_on_while_nodes_restart() {
+    run_test(2, async |fixture| {
+        let cluster = &fixture.cluster;
+        fixture.create_client(MUNICH).write_file(b"f", &fixture.generate_bytes(100_000)).await.unwrap();
+        cluster.wait_for_replication().await;
+        cluster.list_nodes().into_iter().for_each(|node| cluster.wipe_chunks_and_restart_node(node));
+        for _ in 0..2 {
+            let result =
+                wait_for_replication(&cluster.administrator, &[AUSTIN], &[MUNICH], Duration::from_secs(20)).await;
+            assert_eq!(result, Err(SyncError::Damaged { site: MUNICH }));
+            // The nodes then start with segments, and so suspect no loss.
+            fixture.create_client(MUNICH).write_file(b"other", &fixture.generate_bytes(100_000)).await.unwrap();
+            cluster.layout.list_nodes(MUNICH).for_each(|node| cluster.restart_node(node));
         }
     });
 }

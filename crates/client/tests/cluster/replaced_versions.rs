@@ -230,6 +230,24 @@ fn a_handle_reads_a_deleted_file_that_its_site_never_fetched() {
 }
 
 #[test]
+fn a_full_origin_keeps_what_a_handle_at_a_cut_off_site_lacks() {
+    run_test(20, async |fixture| {
+        let (simulation, austin) = (&fixture.cluster.simulation, fixture.create_client(AUSTIN));
+        let content = fixture.start_transfer().await;
+        let file = open_path(&fixture.create_client(MUNICH), "f", OpenOptions::READ_WRITE).await;
+        austin.write_file(b"f", b"").await.unwrap();
+        fixture.sync_austin().await;
+        fixture.measure_collected_mib(AUSTIN).await;
+        simulation.cut_link(AUSTIN, MUNICH);
+        fixture.set_capacity(AUSTIN, 4 << 20);
+        austin.write_file(b"other", &fixture.generate_bytes(MIB)).await.unwrap_err();
+        fixture.measure_collected_mib(AUSTIN).await;
+        simulation.heal_network();
+        assert!(read_whole_file(&file).await == content);
+    });
+}
+
+#[test]
 fn a_conflict_copy_that_is_renamed_in_a_partition_keeps_its_data() {
     for is_origin_full in [false, true] {
         run_test(4, async |fixture| {
@@ -335,6 +353,8 @@ fn an_append_to_a_version_that_has_returned_from_another_site_waits_for_its_data
             (&fixture.cluster, fixture.create_client(AUSTIN), fixture.create_client(MUNICH));
         austin.write_file(b"f", b"base").await.unwrap();
         cluster.wait_for_replication().await;
+        // A site collects in a partition only if it has listed the leases of the others before.
+        cluster.simulation.sleep(Duration::from_secs(20)).await;
         let file = open_path(&munich, "f", OpenOptions::WRITE).await;
         file.write_at(0, b"edit").await.unwrap();
         let content = fixture.generate_bytes(FILE_BYTES);

@@ -2,15 +2,22 @@
 //!
 //! Repair within a site starts from a surviving replica, so it does not notice a chunk that has none. An audit runs whenever
 //! the site's running nodes have changed. It fetches such chunks from other sites, and reports the files that still lack some.
+//! If a loss is possible, it starts at once, and `sync` waits for it.
 
+use std::cell::RefCell;
+use std::collections::BTreeMap;
+use std::pin::pin;
 use std::rc::Rc;
 use std::slice;
 use std::time::Duration;
 
-use pandofs_chunks::{ChunkClient, NodePoll};
-use pandofs_store::{SiteSnapshot, SnapshotError, Store, Subject, UnmergedOperations};
+use futures_util::future::select;
+use pandofs_chunks::{ChunkClient, Collector, NodePoll};
+use pandofs_store::{Damage, SiteSnapshot, SnapshotError, Store, UnmergedOperations, VersionVector};
+use pandofs_transport::SiteId;
 
 use super::scan::{RowScan, run_with_snapshots};
+use super::{PAUSE_FACTOR, RoundError, is_leading_since, wait_for_leadership};
 use crate::rows::list_manifest_ranges;
 
 /// How long an audit fetches before it first reports missing files, and how long each further one does.
@@ -18,67 +25,129 @@ const FIRST_FETCH_TIME: Duration = Duration::from_secs(5);
 const FETCH_TIME: Duration = Duration::from_secs(60);
 /// Every poll of the shards carries the list.
 const MAX_LISTED_FILE_COUNT: usize = 1000;
+const NODE_POLL_INTERVAL: Duration = Duration::from_secs(1);
+
+/// What the last audit has covered.
+#[derive(Default)]
+struct Coverage {
+    incarnations: Option<Vec<u64>>,
+    has_damage: bool,
+    /// What the site had merged when a loss was last possible.
+    suspected_through: VersionVector,
+    /// The complete positions of the origins with versions between those and `suspected_through`.
+    limits: BTreeMap<SiteId, u64>,
+}
 
 pub(super) struct ContentAudit {
     store: Rc<Store>,
     chunks: Rc<ChunkClient>,
-    /// The incarnations of the nodes at the last audit, if that has found all data.
-    audited_incarnations: Option<Vec<u64>>,
-    fetch_time: Duration,
+    collector: Collector,
+    interval: Duration,
+    coverage: RefCell<Coverage>,
 }
 
 impl ContentAudit {
-    pub fn new(store: Rc<Store>, chunks: Rc<ChunkClient>) -> Self {
-        Self { store, chunks, audited_incarnations: None, fetch_time: FIRST_FETCH_TIME }
+    pub fn new(store: Rc<Store>, chunks: Rc<ChunkClient>, interval: Duration) -> Self {
+        Self { store, collector: Collector::new(&chunks, 0), chunks, interval, coverage: RefCell::default() }
     }
 
-    pub fn forget_result(&mut self) {
-        self.audited_incarnations = None;
-        self.store.attachments.report_damage(0, Vec::new());
+    pub async fn run_audits(self) {
+        let runtime = &self.store.router.runtime;
+        self.store.attachments.update_audit_state(Duration::MAX, false, Vec::new());
+        loop {
+            let leadership_start = wait_for_leadership(&self.store).await;
+            self.coverage.take();
+            let (mut last_end, mut scan_time) = (leadership_start, Duration::ZERO);
+            while is_leading_since(&self.store, leadership_start) {
+                let (poll, is_awaited) = self.poll_nodes(leadership_start).await;
+                // Nodes that do not answer are probably starting.
+                let interval =
+                    if is_awaited && !poll.has_silent_replica_set() { Duration::ZERO } else { self.interval };
+                if (is_awaited || self.coverage.borrow().has_damage || !self.is_covered(&poll))
+                    && runtime.get_monotonic_time() >= last_end + interval.max(scan_time * PAUSE_FACTOR)
+                {
+                    scan_time = Duration::ZERO;
+                    let watch_nodes = async {
+                        loop {
+                            runtime.sleep(NODE_POLL_INTERVAL).await;
+                            self.poll_nodes(leadership_start).await;
+                        }
+                    };
+                    let result =
+                        select(pin!(self.run_audit(&poll, &mut scan_time)), pin!(watch_nodes)).await.factor_first().0;
+                    if let Err(error) = result {
+                        tracing::warn!("cannot check for lost chunks: {error}");
+                    }
+                    last_end = runtime.get_monotonic_time();
+                    self.poll_nodes(leadership_start).await;
+                }
+                runtime.sleep(NODE_POLL_INTERVAL).await;
+            }
+        }
+    }
+
+    fn is_covered(&self, poll: &NodePoll) -> bool {
+        self.coverage.borrow().incarnations == Some(poll.list_incarnations())
+    }
+
+    /// Also returns whether `sync` waits for an audit.
+    async fn poll_nodes(&self, leadership_start: Duration) -> (NodePoll, bool) {
+        let poll = self.collector.poll_nodes(&[]).await;
+        let limits = Vec::from_iter(self.coverage.borrow().limits.clone());
+        let is_loss_suspected = poll.is_loss_possible() && !self.is_covered(&poll);
+        (poll, self.store.attachments.update_audit_state(leadership_start, is_loss_suspected, limits))
     }
 
     /// Adds the time that it has spent reading rows to `scan_time`.
-    pub async fn run_if_due(&mut self, poll: &NodePoll, scan_time: &mut Duration) -> Result<(), SnapshotError> {
-        if self.audited_incarnations == Some(poll.list_incarnations()) {
-            return Ok(());
-        }
+    async fn run_audit(&self, poll: &NodePoll, scan_time: &mut Duration) -> Result<(), RoundError> {
         let snapshot = SiteSnapshot::create(&self.store.router, self.store.site).await?;
-        let audit = self.restore_files(&snapshot, scan_time);
+        let audit = self.restore_files(&snapshot, poll, scan_time);
         let result = run_with_snapshots(&self.store, slice::from_ref(&snapshot), audit).await;
         snapshot.close().await;
-        let (file_count, files) = result??;
-        self.audited_incarnations = (file_count == 0).then(|| poll.list_incarnations());
-        self.fetch_time = if file_count == 0 { FIRST_FETCH_TIME } else { FETCH_TIME };
-        self.store.attachments.report_damage(file_count, files);
+        let (damage, coverage) = result??;
+        self.store.attachments.store_damage(damage).await?;
+        if coverage.limits.is_empty() {
+            self.collector.confirm_audit(poll).await;
+        }
+        self.coverage.replace(coverage);
         Ok(())
     }
 
-    /// Returns the number of files that still lack data, and the first of them.
+    /// Returns the files that still lack data.
     async fn restore_files(
         &self,
         snapshot: &SiteSnapshot,
+        poll: &NodePoll,
         scan_time: &mut Duration,
-    ) -> Result<(u64, Vec<Subject>), SnapshotError> {
+    ) -> Result<(Damage, Coverage), SnapshotError> {
         let Self { store, chunks, .. } = self;
-        let (complete, mut fetch_budget) =
-            (UnmergedOperations::load(store, snapshot, true).await?.complete, self.fetch_time);
-        let (mut scan, mut file_count, mut files) =
-            (RowScan::new(store, snapshot, &list_manifest_ranges()), 0, Vec::new());
+        let UnmergedOperations { merged, complete, .. } = UnmergedOperations::load(store, snapshot, true).await?;
+        let mut fetch_budget = if self.coverage.borrow().has_damage { FETCH_TIME } else { FIRST_FETCH_TIME };
+        let suspected_through = match poll.is_loss_possible() && !self.is_covered(poll) {
+            true => merged,
+            false => self.coverage.borrow().suspected_through.clone(),
+        };
+        let (mut scan, mut damage, mut limits) =
+            (RowScan::new(store, snapshot, &list_manifest_ranges()), Damage::default(), BTreeMap::new());
         while let start = store.router.runtime.get_monotonic_time()
             && let Some(rows) = scan.read_page().await?
         {
             *scan_time += store.router.runtime.get_monotonic_time() - start;
-            let versions = rows
+            let (versions, omitted): (Vec<_>, Vec<_>) = rows
                 .iter()
                 .flat_map(|row| scan.list_live_versions(row))
-                .filter(|version| version.is_covered_by(&complete));
+                .partition(|version| version.is_covered_by(&complete));
+            for version in omitted.iter().filter(|version| version.is_covered_by(&suspected_through)) {
+                limits.insert(version.timestamp.origin, complete.get(version.timestamp.origin));
+            }
             let (inodes, manifests): (Vec<_>, Vec<_>) =
-                versions.map(|version| (version.inode, version.manifest)).unzip();
+                versions.into_iter().map(|version| (version.inode, version.manifest)).unzip();
             let indexes = chunks.restore_contents(&manifests, &mut fetch_budget).await;
-            file_count += indexes.len() as u64;
-            files.extend(indexes.into_iter().map(|index| Subject { id: inodes[index].0, related_id: None }));
-            files.truncate(MAX_LISTED_FILE_COUNT);
+            damage.subject_count += indexes.len() as u64;
+            damage.subject_ids.extend(indexes.into_iter().map(|index| inodes[index].0));
+            damage.subject_ids.truncate(MAX_LISTED_FILE_COUNT);
         }
-        Ok((file_count, files))
+        let (incarnations, has_damage) = (Some(poll.list_incarnations()), damage.subject_count > 0);
+        Ok((damage, Coverage { incarnations, has_damage, suspected_through, limits }))
     }
 }

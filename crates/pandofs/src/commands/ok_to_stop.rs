@@ -1,11 +1,13 @@
 //! `pandofs node ok-to-stop`.
 
 use std::collections::BTreeMap;
+use std::rc::Rc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use clap::Args;
-use futures_util::future::join_all;
+use futures_util::future::{join, join_all};
+use pandofs_progress::{AuditState, SitePosition, get_site_position};
 use pandofs_runtime_host::{Identity, run_with_router};
 use pandofs_server::{GroupStatus, NodeStatus, get_node_status};
 use pandofs_transport::{NodeId, Placement, ShardId, ShardRouter, SiteId, SiteMap};
@@ -43,10 +45,15 @@ impl OkToStopCommand {
         run_with_router(&cluster, Identity::Administrator, async |router| {
             let deadline = router.runtime.get_monotonic_time() + self.timeout;
             let (mut earlier, mut last_reason) = (SiteSample::collect(&router, node.site).await, String::new());
+            let mut checked_from = router.runtime.get_monotonic_time();
             loop {
                 router.runtime.sleep(POLL_INTERVAL).await;
                 let sample = SiteSample::collect(&router, node.site).await;
-                let Err(reason) = sample.check_redundancy(node.index, &self.name, &earlier) else {
+                // A node that has just returned can have missed writes until now.
+                if sample.statuses.keys().any(|index| !earlier.statuses.contains_key(index)) {
+                    checked_from = router.runtime.get_monotonic_time();
+                }
+                let Err(reason) = sample.check_redundancy(node.index, &self.name, &earlier, checked_from) else {
                     return print_line(format_args!("{} can stop.", self.name));
                 };
                 ensure!(router.runtime.get_monotonic_time() < deadline, "{} must not stop: {reason}", self.name);
@@ -61,22 +68,26 @@ impl OkToStopCommand {
 }
 
 struct SiteSample {
+    started_at: Duration,
     map: SiteMap,
+    position: Option<SitePosition>,
     /// Of the nodes that answered, by index.
     statuses: BTreeMap<u16, NodeStatus>,
 }
 
 impl SiteSample {
-    async fn collect(router: &ShardRouter, site: SiteId) -> Self {
+    async fn collect(router: &Rc<ShardRouter>, site: SiteId) -> Self {
+        let started_at = router.runtime.get_monotonic_time();
         let map = SiteMap::clone(&*router.membership.refresh_map(site).await);
         let query_node =
             async |index| Some((index, get_node_status(router, NodeId { site, index }, QUERY_TIMEOUT).await.ok()?));
-        let statuses = join_all(map.list_members().map(&query_node)).await.into_iter().flatten().collect();
-        Self { map, statuses }
+        let (statuses, position) =
+            join(join_all(map.list_members().map(&query_node)), get_site_position(router, site, QUERY_TIMEOUT)).await;
+        Self { started_at, position: position.ok(), statuses: statuses.into_iter().flatten().collect(), map }
     }
 
-    /// Fails with the first reason for which the site needs node `node_index`.
-    fn check_redundancy(&self, node_index: u16, name: &str, earlier: &Self) -> Result<()> {
+    /// Fails with the first reason for which the site needs node `node_index`. The writes before `checked_from` count.
+    fn check_redundancy(&self, node_index: u16, name: &str, earlier: &Self, checked_from: Duration) -> Result<()> {
         if let Some(record) = self.map.find_node(node_index) {
             ensure!(record.name == name, "the cluster file lists {name} where the site has {}", record.name);
         }
@@ -84,6 +95,14 @@ impl SiteSample {
             // Without an answer, the map is the site's first one, in which every added node is vacant.
             let is_confirmed = [earlier, self].iter().all(|sample| sample.find_leader(ShardId::TOPOLOGY).is_some());
             ensure!(is_confirmed, "no leader of the topology shard answers");
+            // A node that was declared dead has handed nothing over.
+            let position = self.position.as_ref().context("no leader of the topology shard answers")?;
+            let chunks = self.statuses.get(&node_index).and_then(|status| status.chunks);
+            ensure!(
+                position.damaged_file_count == 0 && position.audit_state == AuditState::Current
+                    || chunks.is_some_and(|chunks| chunks.stored_bytes == 0),
+                "it can hold file data that no other running node has"
+            );
             return Ok(());
         }
         let others = || self.map.list_members().filter(|&index| index != node_index && !self.map.is_vacant(index));
@@ -102,10 +121,11 @@ impl SiteSample {
         }
         // While a node is down, no other can confirm its third replicas.
         for (&index, status) in self.statuses.iter().filter(|_| self.statuses.contains_key(&node_index)) {
-            let is_balanced = status
-                .chunks
-                .as_ref()
-                .is_none_or(|chunks| chunks.is_balanced || chunks.only_incomplete_peer == Some(node_index));
+            let is_balanced = status.chunks.is_none_or(|chunks| {
+                (chunks.is_balanced || chunks.only_incomplete_peer == Some(node_index))
+                    && Duration::from_millis(chunks.unchecked_milliseconds)
+                        <= self.started_at.saturating_sub(checked_from)
+            });
             ensure!(is_balanced, "{} is still checking or copying file data", self.get_name(index));
         }
         Ok(())

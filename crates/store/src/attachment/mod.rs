@@ -2,6 +2,7 @@
 //!
 //! The store knows an attachment only by its descriptor. An [`AttachmentData`] moves and keeps the bytes.
 
+mod damage;
 mod discard;
 mod epoch;
 mod fetcher;
@@ -23,6 +24,8 @@ use pandofs_storage::Table;
 use pandofs_transport::{ShardId, SiteId};
 use serde::{Deserialize, Serialize};
 
+pub(crate) use self::damage::AuditValidity;
+pub use self::damage::Damage;
 pub use self::epoch::{ShardEpoch, find_attachment_epoch};
 use self::fetcher::Fetcher;
 pub(crate) use self::gaps::GapTracker;
@@ -193,14 +196,8 @@ impl Attachments {
         releasable
     }
 
-    /// Sets the number of subjects with data of which this site has lost all replicas, and the first of them. The values of the
-    /// topology leader count.
-    pub fn report_damage(&self, subject_count: u64, subjects: Vec<Subject>) {
-        self.get_store().replication.damage.replace((subject_count, subjects));
-    }
-
     /// One page of the subjects whose attachments from `origin` on `shard` the site may lack, and the `after` of the next
-    /// page. The first `after` is 0. With this site as `origin`, they are those of [`Self::report_damage`].
+    /// page. The first `after` is 0. With this site as `origin`, they are those of [`Self::store_damage`].
     pub async fn list_pending_subjects(
         &self,
         shard: ShardId,
@@ -210,7 +207,17 @@ impl Attachments {
         let store = self.get_store();
         let leader = store.shards.get_leader(shard)?;
         if origin == store.site {
-            return Ok((leader.streams.directive.borrow().damaged_subjects.iter().copied().collect(), None));
+            return Ok((
+                leader
+                    .streams
+                    .directive
+                    .borrow()
+                    .damaged_ids
+                    .iter()
+                    .map(|&id| Subject { id, related_id: None })
+                    .collect(),
+                None,
+            ));
         }
         if !store.shards.list_peer_sites().any(|peer| peer == origin) {
             return Ok(Default::default());

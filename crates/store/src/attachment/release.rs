@@ -6,7 +6,7 @@
 //! count as held: the interval starts again at that displacement.
 //!
 //! Timestamps jump and stand still when a wall clock is set. So the intervals are measured with this node's monotonic clock,
-//! from the merge of the displacement to the arrival of the later writes, and only while their origin is reachable.
+//! from the merge of the displacement to the origin's report of the later writes, and only while it reports them.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
@@ -49,7 +49,7 @@ impl FetchReport {
 
 struct Sample {
     contact_time: Duration,
-    /// Of the origin to which the sample belongs.
+    /// Of the origin to which the sample belongs, including what that has reported but not yet sent.
     received: u64,
     merged: VersionVector,
 }
@@ -100,6 +100,7 @@ impl ReleaseTracker {
         retention_time: Duration,
         origins: impl Iterator<Item = SiteId> + Clone,
         position: &SitePosition,
+        published: &BTreeMap<SiteId, u64>,
         reports: impl Iterator<Item = &'a FetchReport>,
     ) -> VersionVector {
         let (mut skipped, SitePosition { received, merged, complete, .. }) = (VersionVector::default(), position);
@@ -113,8 +114,8 @@ impl ReleaseTracker {
             let is_silent = position.silent_sites.contains(&origin);
             if position.retirements.is_recovered(origin, through) {
                 history.record_contact(elapsed, received.get(origin), u64::MAX, merged);
-            } else if !is_silent {
-                history.record_contact(elapsed, received.get(origin), through, merged);
+            } else if let Some(&published) = published.get(&origin).filter(|_| !is_silent) {
+                history.record_contact(elapsed, received.get(origin).max(published), through, merged);
             }
             let mut settled = history.find_settled_merges(retention_time);
             let has_gap = settled.get(origin) < skipped.get(origin).min(through);
@@ -139,18 +140,19 @@ pub(crate) struct AgeTracker {
 }
 
 impl AgeTracker {
-    /// For each of `reachable_origins`, the position that the site had merged `retention_time` ago.
+    /// For each of `reachable_origins`, the position that the site had merged `retention_time` before the origin
+    /// reported the last timestamp that is merged now.
     pub fn compute_aged(
         &mut self,
         now: Duration,
         retention_time: Duration,
-        reachable_origins: impl Iterator<Item = SiteId>,
+        reachable_origins: impl Iterator<Item = (SiteId, u64)>,
         merged: &VersionVector,
     ) -> VersionVector {
         let elapsed = measure_interval(&mut self.updated_at, now);
-        let compute_position = |origin| {
+        let compute_position = |(origin, published)| {
             let history = self.histories.entry(origin).or_default();
-            history.record_contact(elapsed, 0, 0, merged);
+            history.record_contact(elapsed, published, merged.get(origin), merged);
             (origin, history.find_settled_merges(retention_time).get(origin))
         };
         reachable_origins.map(compute_position).collect()
@@ -183,10 +185,40 @@ mod tests {
                 SitePosition { received: merged.clone(), merged, complete, silent_sites, ..SitePosition::default() };
             let reports = [FetchReport { skipped, ..FetchReport::default() }];
             let (now, retention_time) = (Duration::from_secs(now), Duration::from_secs(30));
-            releasable =
-                tracker.compute_releasable(now, retention_time, ORIGINS.into_iter(), &position, reports.iter());
+            let published = ORIGINS.map(|origin| (origin, 0)).into();
+            releasable = tracker.compute_releasable(
+                now,
+                retention_time,
+                ORIGINS.into_iter(),
+                &position,
+                &published,
+                reports.iter(),
+            );
         }
         ORIGINS.map(|origin| releasable.get(origin) / SECOND)
+    }
+
+    #[test]
+    fn a_stalled_stream_does_not_count_as_idle() {
+        let merged = VersionVector::from_iter([(ORIGINS[0], 10)]);
+        let position =
+            SitePosition { received: merged.clone(), complete: merged.clone(), merged, ..SitePosition::default() };
+        for (published, expected) in [(Some(10), 10), (Some(11), 0), (None, 0)] {
+            let (mut tracker, published) =
+                (ReleaseTracker::default(), published.map(|each| (ORIGINS[0], each)).into_iter().collect());
+            let (retention_time, mut releasable) = (Duration::from_secs(30), VersionVector::default());
+            for now in (0..60).map(Duration::from_secs) {
+                releasable = tracker.compute_releasable(
+                    now,
+                    retention_time,
+                    [ORIGINS[0]].into_iter(),
+                    &position,
+                    &published,
+                    [].iter(),
+                );
+            }
+            assert_eq!(releasable.get(ORIGINS[0]), expected);
+        }
     }
 
     #[test]

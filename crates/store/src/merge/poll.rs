@@ -18,7 +18,7 @@ use crate::shard::command::TransactionId;
 use crate::shard::leader::Leader;
 use crate::shard::rollback::{CommitReport, CommitVector};
 
-use crate::{StableTimestamps, StoreError, Subject, VersionVector};
+use crate::{StableTimestamps, StoreError, VersionVector};
 use pandofs_progress::Retirements;
 
 const AUDIT_CALL_TIMEOUT: Duration = Duration::from_secs(5);
@@ -46,7 +46,7 @@ pub(crate) struct Directive {
     pub relayed_barriers: Vec<(SiteId, u64)>,
     /// What the site had merged one retention time ago.
     pub aged: VersionVector,
-    pub damaged_subjects: Vec<Subject>,
+    pub damaged_ids: Vec<u64>,
     /// The data that operations up to here have displaced may be freed.
     pub releasable: VersionVector,
     /// No site needs the logs up to here.

@@ -8,9 +8,13 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use super::Replication;
+use crate::shard::command::Command;
+use crate::shard::leader::Leader;
 
 const SAMPLE_INTERVAL: Duration = Duration::from_millis(500);
 const MAX_SAMPLE_COUNT: usize = 8192;
+/// Smaller increases come from the skew between nodes, or from the ceiling of a previous leader.
+pub(super) const MIN_CLOCK_STEP: Duration = Duration::from_secs(1);
 
 /// Samples of the time, and of the greatest timestamp that one replica had committed by then.
 #[derive(Default)]
@@ -20,6 +24,11 @@ impl CommitTimes {
     /// A timestamp that was committed by `time`, or 0.
     pub fn find_committed(&self, time: Duration) -> u64 {
         self.0.partition_point(|sample| sample.0 <= time).checked_sub(1).map_or(0, |index| self.0[index].1)
+    }
+
+    /// Whether this node was running before it applied the transaction with `timestamp`.
+    pub fn has_earlier_sample(&self, timestamp: u64) -> bool {
+        self.0.front().is_some_and(|sample| sample.1 < timestamp)
     }
 
     /// Corrects the `estimate` of the age of the transaction with `timestamp`. This node has led the shard since `term_start`.
@@ -57,6 +66,20 @@ impl CommitTimes {
 }
 
 impl Replication {
+    /// Records that the wall clock was set back while operations are in the lag, because a restart loses the samples.
+    fn store_clock_lead(&self, leader: &Leader) {
+        let replica = self.shards.get_replica(leader.shard).borrow();
+        let clock_lead = leader.clock.get_highest_timestamp().saturating_sub(leader.runtime.get_wall_time());
+        let has_lag = replica.state.trimmed_logs.get(self.shards.site) <= replica.marks.operation;
+        let volume = replica.load_volume(replica.marks.operation).filter(|_| has_lag);
+        drop(replica);
+        if volume
+            .is_some_and(|volume| Duration::from_nanos(clock_lead.saturating_sub(volume.clock_lead)) > MIN_CLOCK_STEP)
+        {
+            drop(leader.propose_lazily(Command::RaiseClockLead(clock_lead + SAMPLE_INTERVAL.as_nanos() as u64)));
+        }
+    }
+
     pub(crate) async fn sample_commit_times(self: Rc<Self>) {
         let (shards, runtime) = (&self.shards, &self.shards.router.runtime);
         loop {
@@ -67,6 +90,9 @@ impl Replication {
                 let log_start = Some(replica.state.trimmed_logs.get(shards.site).max(1))
                     .filter(|&start| start <= replica.marks.operation);
                 times.trim_samples(now.saturating_sub(shards.options.retention_time), log_start.unwrap_or(u64::MAX));
+            }
+            for leader in shards.router.layout.list_shards().filter_map(|shard| shards.get_leader(shard).ok()) {
+                self.store_clock_lead(&leader);
             }
             runtime.sleep(SAMPLE_INTERVAL).await;
         }

@@ -36,6 +36,8 @@ pub(crate) struct SiteReport {
     /// For each other site, the least position of this one for which a `sync` waits there.
     awaited: VersionVector,
     barriers: VersionVector,
+    /// At least the timestamp of the last operation. `None` while a shard does not answer.
+    published: Option<u64>,
 }
 
 /// Indexed by site.
@@ -53,6 +55,8 @@ pub(crate) struct Gossip {
     pub awaited_sites: Vec<SiteId>,
     /// For the own report.
     pub barriers: VersionVector,
+    /// For the own report.
+    pub published: Option<u64>,
     /// When each position of this site expires for which a `sync` waits at another site.
     awaited_positions: BTreeMap<(u64, SiteId), Duration>,
 }
@@ -79,6 +83,16 @@ impl Gossip {
         let barrier = self.reports.get(target.to_index()).map(|report| report.barriers.get(origin));
         let awaited = self.reports.get(origin.to_index()).map(|report| report.awaited.get(target));
         barrier.into_iter().chain(awaited).filter(|&position| position > 0)
+    }
+
+    /// What each site has published, except those that do not know.
+    pub fn list_published(&self) -> BTreeMap<SiteId, u64> {
+        self.iterate().filter_map(|(origin, report)| Some((origin, report.published?))).collect()
+    }
+
+    /// The time since the last message of each site.
+    pub fn list_silence_times(&self, now: Duration) -> Vec<Duration> {
+        self.last_contact.iter().map(|&time| now - time).collect()
     }
 
     /// Whether `site` hears `origin`, or another site that does.
@@ -176,6 +190,7 @@ impl Gossip {
         self.awaited_positions.keys().rev().for_each(|&(position, target)| awaited.set(target, position));
         if position != previous.position
             || awaited != previous.awaited
+            || self.published != previous.published
             || self.barriers != previous.barriers
             || *announcement != previous.announcement
             || relay_requests != previous.relay_requests
@@ -188,6 +203,7 @@ impl Gossip {
                 announcement: announcement.clone(),
                 relay_requests,
                 awaited,
+                published: self.published,
                 barriers: self.barriers.clone(),
             };
         }

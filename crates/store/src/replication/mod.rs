@@ -24,16 +24,16 @@ use self::commit_times::CommitTimes;
 use self::gossip::Gossip;
 use self::round_trip::RoundTrip;
 use self::verification::Verification;
+use crate::Shards;
+use crate::attachment::AuditValidity;
 use crate::flow_control::intake::Intake;
-use crate::{Shards, Subject};
 
 pub(crate) struct Replication {
     shards: Rc<Shards>,
     pub gossip: RefCell<Gossip>,
     /// The topology leader applies it between two merges.
     pub retire_request: Cell<Option<RetireRequest>>,
-    /// The arguments of the last `Attachments::report_damage`.
-    pub damage: RefCell<(u64, Vec<Subject>)>,
+    pub audit_validity: RefCell<AuditValidity>,
     /// Indexed by shard.
     pub commit_times: Vec<RefCell<CommitTimes>>,
     /// Indexed by site.
@@ -46,7 +46,7 @@ impl Replication {
     pub fn new(shards: Rc<Shards>) -> Rc<Self> {
         let round_trips = shards.router.layout.list_sites().map(|_| RoundTrip::default()).collect();
         Rc::new(Self {
-            damage: RefCell::default(),
+            audit_validity: RefCell::default(),
             commit_times: shards.router.layout.list_shards().map(|_| RefCell::default()).collect(),
             intake: Intake::new(shards.options.stream_batch_bytes),
             shards,

@@ -7,6 +7,7 @@ use pandofs_storage::ScanLimit;
 use pandofs_transport::ShardId;
 
 use super::Replication;
+use super::commit_times::MIN_CLOCK_STEP;
 use crate::StoreError;
 use crate::replication::log::read_segment;
 use crate::shard::leader::Leader;
@@ -39,9 +40,15 @@ impl Replication {
         // The log measures nothing that was trimmed before a site was added, and that the site has yet to fetch.
         let last_trimmed =
             self.shards.get_replica(leader.shard).borrow().state.last_trimmed_items.get(self.shards.site);
+        // A restore can take any site back as well. The last position of a silent site can instead be outdated.
+        let has_regressed = |to, position: &SitePosition| {
+            leader.streams.directive.borrow().stable.get(self.shards.site) < last_trimmed
+                && position.site_count > 0
+                && positions.get(self.shards.site.to_index()).is_some_and(|own| !own.silent_sites.contains(&to))
+        };
         let peers = peers.filter(|&(to, position)| {
-            !self.shards.router.layout.is_added_site(to)
-                || position.complete.get(self.shards.site) >= last_trimmed.min(last_operation)
+            position.complete.get(self.shards.site) >= last_trimmed.min(last_operation)
+                || !self.shards.router.layout.is_added_site(to) && !has_regressed(to, position)
         });
         let lag = peers.map(|(to, position)| {
             let (merged, complete) = (position.merged.get(self.shards.site), position.complete.get(self.shards.site));
@@ -62,6 +69,9 @@ impl Replication {
         let (own, state) = (&mut positions[self.shards.site.to_index()], self.shards.load_merge_state());
         own.complete.raise_all(&state.complete);
         (own.merged, own.retirements, own.site_count) = (state.merged, state.retirements, state.site_count);
+        (own.damaged_file_count, own.audit_state) =
+            (self.shards.load_damage().subject_count, self.get_audit_state(&self.shards));
+        own.silence_times = self.gossip.borrow().list_silence_times(self.shards.router.runtime.get_monotonic_time());
         positions
     }
 
@@ -70,10 +80,18 @@ impl Replication {
         while after < through {
             let segment = read_segment(&leader.table, self.shards.site, after, through, 4096);
             if let Some(item) = segment.items.iter().find(|item| !item.is_merge_record) {
-                let written_at = item.timestamp.saturating_sub(sum_volumes(leader, after).clock_lead);
-                let age = self.shards.router.clock.generate_timestamp().saturating_sub(written_at);
                 let (times, now) =
                     (self.commit_times[leader.shard.to_index()].borrow(), leader.runtime.get_monotonic_time());
+                let timestamp = self.shards.router.clock.generate_timestamp();
+                let wall_time = leader.runtime.get_wall_time();
+                let clock_lead = sum_volumes(leader, after).clock_lead.max(timestamp.saturating_sub(wall_time));
+                let written_at = item.timestamp.saturating_sub(clock_lead);
+                let mut age = timestamp.saturating_sub(written_at);
+                // The lead is exact only if the clock was not set back while the replicas were down.
+                if times.has_earlier_sample(item.timestamp) {
+                    let max_age = (wall_time + MIN_CLOCK_STEP.as_nanos() as u64).saturating_sub(written_at);
+                    age = age.min(max_age).max(timestamp.saturating_sub(item.timestamp));
+                }
                 let age = times.correct_age(Duration::from_nanos(age), item.timestamp, now, leader.started_at);
                 return age.max(Duration::from_millis(1));
             }

@@ -94,6 +94,9 @@ pub(crate) enum Command {
     },
     /// Ranges of timestamps in which the shard has no commit. Raises the ceiling to the end of the last, so that it never will.
     StoreGaps(Vec<Range<u64>>),
+    StoreDamage(crate::Damage),
+    /// The timestamps have got this far ahead of the wall clock since the last operation.
+    RaiseClockLead(u64),
 }
 
 #[cfg(test)]

@@ -257,6 +257,8 @@ impl Leader {
             | Command::Stage { .. }
             | Command::StageLocks { .. }
             | Command::DeleteSessions(_)
+            | Command::StoreDamage(_)
+            | Command::RaiseClockLead(_)
             | Command::Trim { .. } => false,
         };
         drop(transactions);

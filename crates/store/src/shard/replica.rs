@@ -14,8 +14,8 @@ use serde::Serialize;
 use crate::replication::log::{decode_items, find_recent_row};
 use crate::shard::command::{Command, Effects, Intent, TransactionId};
 use crate::shard::rows::{
-    COMMIT_RECORD_KEY, GAPS_KEY, INTENT_PREFIX, MARKS_KEY, Marks, STAGED_PREFIX, STATE_KEY, Series, ShardState, Volume,
-    decode_stored, encode_intent_key, encode_staged_key, get_volume_interval, load_or_default,
+    COMMIT_RECORD_KEY, DAMAGE_KEY, GAPS_KEY, INTENT_PREFIX, MARKS_KEY, Marks, STAGED_PREFIX, STATE_KEY, Series,
+    ShardState, Volume, decode_stored, encode_intent_key, encode_staged_key, get_volume_interval, load_or_default,
 };
 use crate::transaction::body::scan_prefix;
 use crate::transaction::participant::ParticipantReply;
@@ -187,6 +187,12 @@ impl Replica {
                 self.state.ceiling = gaps.iter().map(|gap| gap.end).fold(self.state.ceiling, u64::max);
                 self.table.put(GAPS_KEY, encode(&gaps));
             }
+            Command::StoreDamage(damage) => self.table.put(DAMAGE_KEY, encode(&damage)),
+            Command::RaiseClockLead(clock_lead) => {
+                if let Some(volume) = self.load_volume(self.marks.operation) {
+                    self.store_volume(self.marks.operation, volume.add(Volume { byte_count: 0, clock_lead }));
+                }
+            }
             Command::Trim { logs, decisions } => self.trim_rows(&logs, decisions),
         }
         self.table.put(STATE_KEY, encode(&self.state));
@@ -300,7 +306,7 @@ impl Replica {
         }
     }
 
-    fn load_volume(&self, timestamp: u64) -> Option<Volume> {
+    pub fn load_volume(&self, timestamp: u64) -> Option<Volume> {
         let interval = get_volume_interval(timestamp);
         match self.last_volume {
             Some((last_interval, volume)) if last_interval == interval => Some(volume),

@@ -14,6 +14,7 @@
 //! | `F9` | the commit timestamps of all shards (see `rollback`) |
 //! | `FA` | the session bound (see `session`) |
 //! | `FB` | the gaps between the commits of different terms (see `rollback`) |
+//! | `FC`, on the topology shard | [`crate::Damage`] |
 //! | `FD` | the attachment epoch |
 //! | `FE` and any suffix | a site-local row of the application |
 
@@ -45,6 +46,7 @@ pub(crate) const STAGED_PREFIX: &[u8] = &[0xF8];
 pub(crate) const COMMIT_RECORD_KEY: &[u8] = &[0xF9];
 pub(crate) const SESSION_BOUND_KEY: &[u8] = &[0xFA];
 pub(crate) const GAPS_KEY: &[u8] = &[0xFB];
+pub(crate) const DAMAGE_KEY: &[u8] = &[0xFC];
 pub(crate) const ATTACHMENT_EPOCH_KEY: &[u8] = &[0xFD];
 
 /// The first byte of the application's rows that describe only this site. An added site does not import them.

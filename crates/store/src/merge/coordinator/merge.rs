@@ -50,8 +50,6 @@ impl Coordinator {
         }));
         let mut directive = self.poller.directive.borrow_mut();
         directive.barriers = self.gap_tracker.list_barriers();
-        (self.poller.position.borrow_mut().damaged_file_count, directive.damaged_subjects) =
-            self.merges.replication.damage.borrow().clone();
         // The inbox of an import's source also stands for the data that other origins wrote before the snapshot.
         if import_source.is_none_or(|(source, timestamp)| complete.get(source) >= timestamp) {
             directive.complete.raise_all(&complete);

@@ -133,10 +133,13 @@ impl Coordinator {
         let (shards, now) = (&self.merges.shards, self.get_time());
         let position = self.merges.replication.gossip.borrow().get_position(shards.site).clone();
         let (retention_time, reports) = (shards.options.retention_time, reports.iter().map(|report| &report.fetches));
-        self.poller.directive.borrow_mut().releasable =
-            self.release_tracker.compute_releasable(now, retention_time, shards.list_peer_sites(), &position, reports);
         let gossip = self.merges.replication.gossip.borrow();
-        let origins = shards.list_peer_sites().filter(|&origin| gossip.is_reachable(shards.site, origin));
+        let (peers, published) = (shards.list_peer_sites(), gossip.list_published());
+        self.poller.directive.borrow_mut().releasable =
+            self.release_tracker.compute_releasable(now, retention_time, peers, &position, &published, reports);
+        let origins = published
+            .into_iter()
+            .filter(|&(origin, _)| origin != shards.site && gossip.is_reachable(shards.site, origin));
         self.poller.directive.borrow_mut().aged =
             self.age_tracker.compute_aged(now, retention_time, origins, &position.merged);
     }

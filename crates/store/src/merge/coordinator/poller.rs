@@ -131,6 +131,8 @@ impl Poller {
     }
 
     fn publish_result(&self, mut result: Option<Poll>) {
+        self.merges.replication.gossip.borrow_mut().published =
+            result.is_some().then(|| self.directive.borrow().published);
         if let (Some(poll), Some(Some(skipped))) = (&mut result, self.result.take()) {
             for (report, skipped) in poll.reports.iter_mut().zip(skipped.reports) {
                 report.demand.arrival_count += skipped.demand.arrival_count;
@@ -190,7 +192,11 @@ impl Poller {
         let (directive, site) = (&mut *self.directive.borrow_mut(), shards.site);
         let mut gossip = self.merges.replication.gossip.borrow_mut();
         directive.complete.raise_all(&complete);
+        let damage = shards.load_damage();
+        directive.damaged_ids = damage.subject_ids;
         let position = SitePosition {
+            damaged_file_count: damage.subject_count,
+            audit_state: self.merges.replication.get_audit_state(shards),
             merged: merged.clone(),
             complete,
             retirements: retirements.clone(),

@@ -78,11 +78,13 @@ impl Client {
     }
 }
 
-/// Gives the access race of a file that also lost a name clash the visible path of that file.
+/// Gives the access race or the lost rename of a file that also lost a name clash the visible path of that file.
 fn apply_generated_names(conflicts: &mut [protocol::Conflict]) {
     let clashes = conflicts.iter().filter(|each| each.kind == ConflictKind::NameClash);
     let paths = HashMap::from_iter(clashes.map(|each| ((each.inode, each.intended_path.clone()), each.path.clone())));
-    for race in conflicts.iter_mut().filter(|each| each.kind == ConflictKind::AccessRace) {
+    for race in
+        conflicts.iter_mut().filter(|each| matches!(each.kind, ConflictKind::AccessRace | ConflictKind::RenameLost))
+    {
         if let Some(path) = paths.get(&(race.inode, Some(race.path.clone()))) {
             race.path = path.clone();
         }

@@ -4,12 +4,11 @@
 //! clients after a commit: at `sync`, at `close`, before a change that [depends](crate::dependencies) on them, a few
 //! seconds after an edit, and whenever [`COMMIT_INTERVAL_BYTES`] have been written.
 
-use std::cell::Cell;
+use std::cell::{Cell, RefCell};
 use std::rc::Rc;
 
 use bytes::Bytes;
 use pandofs_chunks::FileEditor;
-use pandofs_protocol::mode_bits::{SET_GID, SET_UID};
 use pandofs_protocol::{Call, Create, LockHolder, NewContent, NewFile, OpenFile};
 
 use crate::dependencies::{ThreadId, Trigger};
@@ -19,8 +18,7 @@ use crate::mapping_claim::HeldClaim;
 use crate::page_cache::{PageCache, WHOLE_FILE};
 use crate::remote_versions::Writer;
 use crate::{
-    AccessMask, Attributes, Capability, ChunkError, Client, Credentials, Error, FileKind, FileTime, Inode,
-    NamespaceError,
+    AccessMask, Attributes, ChunkError, Client, Credentials, Error, FileKind, FileTime, Inode, NamespaceError,
 };
 
 /// Other sites fetch data only once a version refers to it, so a large file is committed while it is written.
@@ -60,6 +58,7 @@ pub struct File {
     /// The result of [`OpenOptions::claims_mapping`], until it is used.
     pub(crate) early_claim: Option<Box<HeldClaim>>,
     thread: Cell<ThreadId>,
+    pub(crate) editing_user: RefCell<Credentials>,
     is_closed: bool,
     pub(crate) writer: Option<Rc<Writer>>,
     is_follower: bool,
@@ -209,6 +208,7 @@ impl File {
         let thread = Cell::new(client.thread);
         let file = Self {
             id: client.shared.files.allocate_number(),
+            editing_user: RefCell::new(client.credentials.clone()),
             writer: (access.0 & AccessMask::WRITE.0 != 0).then(|| state.add_writer()),
             is_follower: access == AccessMask::READ && !state.is_diverged.get(),
             client,
@@ -496,6 +496,9 @@ impl File {
             // The commit clears the set-id bits, which must not outlast the write. An unfinished append has cleared them.
             if self.may_clear_set_id_bits() && !state.appends.is_unfinished(caller.thread) {
                 caller.commit_edits(state, Trigger::Edit).await?;
+                if state.is_unlinked.get() {
+                    Box::pin(self.clear_set_id_bits(&caller)).await?;
+                }
             }
             Ok(())
         };
@@ -513,20 +516,8 @@ impl File {
         Ok(())
     }
 
-    pub(crate) fn may_clear_set_id_bits(&self) -> bool {
-        !self.client.credentials.has_capability(Capability::Fsetid)
-            && self.state.get_attributes().mode & (SET_UID | SET_GID) != 0
-    }
-
     fn record_edit(&self, caller: &Client) {
-        // The commit must clear the set-id bits if any of its writers may not keep them.
-        let keeps_set_id_bits = |credentials: &Credentials| credentials.has_capability(Capability::Fsetid);
-        if !self.state.is_dirty()
-            || !keeps_set_id_bits(&caller.credentials)
-            || keeps_set_id_bits(&self.state.writer.borrow())
-        {
-            self.state.writer.borrow_mut().clone_from(&caller.credentials);
-        }
+        self.record_editing_user();
         caller.record_thread(caller.thread);
         // A write-back has no thread.
         let writer = if caller.thread == ThreadId::UNKNOWN { self.client.thread } else { caller.thread };

@@ -1,6 +1,8 @@
-//! Holds the [leases](HandleRenewal) that keep the records of this client's open files from being purged.
+//! Holds the [leases](HandleRenewal) that keep the records of this client's open files and directories from being purged.
 
+use std::cell::Cell;
 use std::collections::{BTreeMap, BTreeSet};
+use std::rc::{Rc, Weak};
 use std::time::Duration;
 
 use futures_util::future::join_all;
@@ -23,7 +25,14 @@ pub(crate) struct HandleLeases {
     running_opens: BTreeSet<u64>,
     /// The shards on which this client can have leases.
     shards: BTreeMap<ShardId, ShardLeases>,
+    directories: Vec<Weak<DirectoryLease>>,
     has_task: bool,
+}
+
+/// Leases an open directory until it is dropped.
+pub(crate) struct DirectoryLease {
+    inode: Inode,
+    tick_count: Cell<u64>,
 }
 
 #[derive(Default)]
@@ -57,6 +66,22 @@ impl Client {
         self.shared.handle_leases.borrow_mut().running_opens.insert(ticket.number);
         self.start_lease_renewals();
         RunningOpen { client: Self { handle_ticket: Some(ticket), ..self.clone() }, number: ticket.number }
+    }
+
+    pub(crate) fn lease_open_directory(&self, inode: Inode) -> Rc<DirectoryLease> {
+        let lease = Rc::new(DirectoryLease { inode, tick_count: Cell::new(0) });
+        self.shared.handle_leases.borrow_mut().directories.push(Rc::downgrade(&lease));
+        self.start_lease_renewals();
+        lease
+    }
+
+    /// Counts a tick for each open directory, and returns those that need a lease.
+    fn advance_directory_leases(&self) -> Vec<Inode> {
+        let directories = &mut self.shared.handle_leases.borrow_mut().directories;
+        directories.retain(|lease| lease.strong_count() > 0);
+        let leases = directories.iter().filter_map(Weak::upgrade);
+        leases.clone().for_each(|lease| lease.tick_count.update(|count| count + 1));
+        leases.filter(|lease| lease.tick_count.get() >= FIRST_CHECK_TICK).map(|lease| lease.inode).collect()
     }
 
     pub(crate) fn start_lease_renewals(&self) {
@@ -94,7 +119,9 @@ impl Client {
         loop {
             self.get_runtime().sleep(TICK_INTERVAL).await;
             let states = self.shared.files.list_all_states();
-            if states.is_empty() && self.shared.handle_leases.borrow().shards.is_empty() {
+            let directories = self.advance_directory_leases();
+            let is_idle = |leases: &HandleLeases| leases.shards.is_empty() && leases.directories.is_empty();
+            if states.is_empty() && is_idle(&self.shared.handle_leases.borrow()) {
                 self.shared.handle_leases.borrow_mut().has_task = false;
                 return;
             }
@@ -102,6 +129,13 @@ impl Client {
             let due = leases.shards.iter().filter(|(_, entry)| now >= entry.next_renewal);
             let mut due_shards = BTreeSet::from_iter(due.map(|(shard, _)| *shard));
             let mut open_inodes = BTreeMap::<_, BTreeSet<_>>::new();
+            let lacks_lease =
+                |shard, inode| leases.shards.get(&shard).is_none_or(|entry| !entry.inodes.contains(&inode));
+            for inode in directories {
+                let shard = self.get_home_shard(inode);
+                open_inodes.entry(shard).or_default().insert(inode);
+                due_shards.extend(lacks_lease(shard, inode).then_some(shard));
+            }
             for state in states {
                 let (inode, tick_count) = (state.get_inode(), state.tick_count.get() + 1);
                 let shard = self.get_home_shard(inode);
@@ -110,9 +144,7 @@ impl Client {
                     .entry(shard)
                     .or_default()
                     .extend(state.get_locks().list_locked_inodes().into_iter().chain([inode]));
-                if tick_count >= FIRST_CHECK_TICK
-                    && leases.shards.get(&shard).is_none_or(|entry| !entry.inodes.contains(&inode))
-                {
+                if tick_count >= FIRST_CHECK_TICK && lacks_lease(shard, inode) {
                     due_shards.insert(shard);
                 }
                 if tick_count % LOCATION_TICK_COUNT == FIRST_CHECK_TICK && state.writer_count.get() > 0 {

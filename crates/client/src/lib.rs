@@ -54,6 +54,7 @@ mod paths;
 mod remote_versions;
 mod replacement;
 mod revival;
+mod set_id_bits;
 mod site;
 mod slots;
 mod tokens;

@@ -5,12 +5,14 @@
 //! ones ahead of the reader, from several partitions at once.
 
 use std::collections::VecDeque;
+use std::rc::Rc;
 
 use pandofs_protocol::limits::MAX_PAGE_ENTRIES;
 use pandofs_protocol::{Call, DirectoryPage, ListDirectory, ListingId, ShardMap};
 use tokio::sync::{mpsc, oneshot};
 
 use crate::error::expect_reply;
+use crate::handle_leases::DirectoryLease;
 use crate::listing_leases::{LEASE_BATCH_SIZE, lease_pages, start_leasing};
 use crate::{AccessMask, Client, DirectoryEntry, Error, Inode, NameHash};
 
@@ -26,8 +28,8 @@ pub(crate) type PageReceiver = mpsc::Receiver<Result<DirectoryPage, Error>>;
 pub struct Listing {
     client: Client,
     directory: Inode,
-    /// See [`ListDirectory::is_open`].
-    is_open: bool,
+    /// Set if the directory [is open](ListDirectory::is_open).
+    handle_lease: Option<Rc<DirectoryLease>>,
     page: Option<Page>,
     /// The pages that follow `page`, by partition.
     partitions: VecDeque<PageReceiver>,
@@ -63,7 +65,7 @@ impl Client {
         Listing {
             client: self.clone(),
             directory,
-            is_open: false,
+            handle_lease: None,
             page: None,
             partitions: VecDeque::new(),
             leases_pages: false,
@@ -74,7 +76,7 @@ impl Client {
     /// `opendir`: checks the permissions now, and the listing keeps them.
     pub async fn open_directory(&self, directory: Inode) -> Result<Listing, Error> {
         self.check_access(directory, AccessMask::READ).await?;
-        Ok(Listing { is_open: true, ..self.open_listing(directory) })
+        Ok(Listing { handle_lease: Some(self.lease_open_directory(directory)), ..self.open_listing(directory) })
     }
 
     /// All entries of `directory`, in hash order.
@@ -181,7 +183,8 @@ impl Listing {
             Some(result) => result.inspect_err(|_| self.partitions.clear())?,
             None => {
                 self.partitions.clear();
-                let content = self.client.fetch_page(self.directory, cursor, listing, self.is_open).await?;
+                let content =
+                    self.client.fetch_page(self.directory, cursor, listing, self.handle_lease.is_some()).await?;
                 self.prefetch_end = content.next_cursor.unwrap_or(NameHash::END);
                 content
             }
@@ -203,7 +206,7 @@ impl Listing {
             }
             let (client, directory, (sender, receiver)) =
                 (self.client.clone(), self.directory, mpsc::channel(PREFETCHED_PAGE_COUNT));
-            let is_open = self.is_open;
+            let is_open = self.handle_lease.is_some();
             self.client.get_runtime().spawn(async move {
                 while cursor < end
                     && let Ok(permit) = sender.reserve().await

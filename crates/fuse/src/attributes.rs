@@ -8,6 +8,7 @@ use crate::convert::to_attribute_changes;
 use crate::errno::Failure;
 use crate::files::OpenFile;
 use crate::nodes::resolve_file_alias;
+use crate::system_call::SystemCall;
 use crate::timeouts::TimedAttributes;
 
 impl Context {
@@ -22,6 +23,9 @@ impl Context {
             Some(attributes) => attributes,
             None => self.mount.last_attributes.complete_result(node.0, self.client.get_attributes(inode).await)?,
         };
+        if handle.is_none() {
+            self.check_squashed_root(&attributes).await?;
+        }
         if let Some(file) =
             handle.and_then(|handle| self.mount.files.get(handle).ok()).filter(|file| file.node.id == node.0)
         {
@@ -44,6 +48,7 @@ impl Context {
         let may_precede_write = !is_truncation
             && to_attribute_changes(&request) == AttributeChanges::default()
             && self.mount.file_nodes.has_writer(node.0);
+        let is_chown = async || SystemCall::read(&self.mount, self.thread_id).await.is_some_and(|call| call.is_chown());
         // A later write-back of earlier stores would replace the mtime.
         if let Some(file) = file.as_ref().filter(|_| !is_truncation && request.mtime.is_some())
             && file.node.find_handle(|file| file.is_mappable).is_some()
@@ -54,7 +59,9 @@ impl Context {
         }
         let changes = to_attribute_changes(&request);
         let mut attributes = match self.apply_changes(inode, file.as_deref(), request, handle).await {
-            Err(Failure(Errno::EPERM)) if may_precede_write => self.client.get_attributes(inode).await?,
+            Err(Failure(Errno::EPERM)) if may_precede_write && !is_chown().await => {
+                self.client.get_attributes(inode).await?
+            }
             Err(Failure(Errno::ESTALE)) if !is_truncation => self.change_removed_node(node, inode, changes).await?,
             result => result?,
         };
@@ -104,6 +111,7 @@ impl Context {
         let attributes = match handle {
             Some(handle) => {
                 let file = self.mount.files.get(handle)?;
+                self.set_editing_user(&file);
                 self.use_file(&file).set_size(size).await?;
                 file.get_known_attributes()
             }

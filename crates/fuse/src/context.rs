@@ -17,6 +17,7 @@ use crate::interrupt::Interrupts;
 use crate::kernel_cache::{KernelCache, RequestGuard};
 use crate::last_attributes::LastAttributes;
 use crate::lookup::{LastLookups, Lookup};
+use crate::mount::MountFlags;
 use crate::nodes::{NodeId, NodeTable};
 use crate::page_notifications::PageNotifications;
 use crate::page_versions::PageVersions;
@@ -30,8 +31,8 @@ use crate::system_call::SYSTEM_CALL_TIMEOUT;
 
 pub(crate) struct MountState {
     pub client: Client,
-    /// The kernel enforces this for all requests but `ioctl`.
-    pub is_read_only: bool,
+    /// The kernel enforces `is_read_only` for all requests but `ioctl`.
+    pub flags: MountFlags,
     pub page_notifications: Arc<PageNotifications>,
     pub kernel_cache: Rc<KernelCache>,
     pub files: HandleTable<OpenFile>,
@@ -69,11 +70,11 @@ impl MountState {
         kernel_cache: Rc<KernelCache>,
         splices: Splices,
         size_lookups: SizeLookups,
-        is_read_only: bool,
+        flags: MountFlags,
     ) -> Rc<Self> {
         let mount = Rc::new(Self {
             client,
-            is_read_only,
+            flags,
             page_notifications: Arc::new(page_notifications),
             file_nodes: FileNodes::default(),
             kernel_cache,

@@ -186,7 +186,7 @@ impl Context {
             Command::GetChangeToken { name } => {
                 encode(&ChangeToken::from(self.client.lookup(directory?.inode, &name).await?))
             }
-            Command::RemoveUnchangedFile { .. } if self.mount.is_read_only => return Err(Errno::EROFS.into()),
+            Command::RemoveUnchangedFile { .. } if self.mount.flags.is_read_only => return Err(Errno::EROFS.into()),
             Command::RemoveUnchangedFile { name, expected } => {
                 encode(&self.client.remove_unchanged_file(directory?.inode, &name, expected).await?)
             }

@@ -16,6 +16,7 @@ use pandofs_client::{File, LockOwner, OpenOptions, PageCache, ThreadId, VersionI
 
 use crate::context::Context;
 use crate::convert::{is_plain_read, to_open_options};
+use crate::credentials::read_credentials;
 use crate::errno::Failure;
 use crate::nodes::NodeId;
 use crate::open_node::OpenNode;
@@ -69,6 +70,14 @@ impl Context {
     pub fn use_file<'a>(&self, file: &'a OpenFile) -> &'a OpenFile {
         file.set_thread(ThreadId(self.thread_id));
         file
+    }
+
+    /// Call before an edit. The kernel's lock of the file keeps other callers from editing it meanwhile.
+    pub fn set_editing_user(&self, file: &OpenFile) {
+        let primary = self.client.get_credentials();
+        if file.has_set_id_bits() || file.get_editing_uid() != primary.uid {
+            file.set_editing_user(read_credentials(primary.clone(), self.thread_id));
+        }
     }
 
     pub async fn open_file(self, node: INodeNo, flags: OpenFlags) -> Result<Registration, Failure> {
@@ -220,6 +229,7 @@ impl Context {
         if is_overtaken {
             file.distrust_cache();
         }
+        self.set_editing_user(&file);
         let call = SystemCall::read(&self.mount, self.thread_id).await;
         let mut has_further_part = false;
         let is_append = call.and_then(|call| call.get_append_flag()).unwrap_or(flags.0 & libc::O_APPEND != 0);
@@ -302,6 +312,7 @@ impl Context {
             return Err(Errno::EOPNOTSUPP.into());
         }
         let (file, end) = (self.mount.files.get(handle)?, offset.saturating_add(length));
+        self.set_editing_user(&file);
         if mode.intersects(FallocateFlags::FALLOC_FL_PUNCH_HOLE | FallocateFlags::FALLOC_FL_ZERO_RANGE) {
             self.use_file(&file).punch_hole(offset, length).await?;
         }

@@ -40,6 +40,7 @@ mod reply;
 mod revalidation;
 mod size_lookups;
 mod splices;
+mod squashed_root;
 mod system_call;
 mod timeouts;
 mod walker;

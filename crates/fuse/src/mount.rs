@@ -31,6 +31,8 @@ const DETACH_TIMEOUT: Duration = Duration::from_secs(2);
 pub struct MountFlags {
     pub is_read_only: bool,
     pub forbids_execution: bool,
+    /// Set if the nodes squash the root of this client.
+    pub is_root_squashed: bool,
     /// Makes each call ask a node. That is several times slower, but the mount then relies on no clock and never delays a
     /// writer. Set it on a host that is often paused. See `journal/cache-coherence.md`.
     pub is_uncached: bool,
@@ -71,14 +73,8 @@ pub async fn serve_mount(
         client.enable_cache(LeasePolicy::WhenBusy, Box::new(move |key| kernel_cache.recall_key(key)));
     }
     let page_notifications = PageNotifications::new(session.notifier(), session.as_fd().try_clone_to_owned()?);
-    let state = MountState::new(
-        client,
-        page_notifications,
-        kernel_cache,
-        Splices::new(walker.ok()),
-        size_lookups,
-        flags.is_read_only,
-    );
+    let state =
+        MountState::new(client, page_notifications, kernel_cache, Splices::new(walker.ok()), size_lookups, flags);
 
     let (result_sender, mut session_result) = oneshot::channel();
     std::thread::Builder::new().name("fuse".into()).spawn(move || result_sender.send(session.run()))?;

@@ -1,11 +1,15 @@
-//! What FUSE does not tell about a write, from the system call of its thread.
+//! What FUSE does not tell about a request, from the system call of its thread.
 
 use std::cell::Cell;
 use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::time::Duration;
 
+use fuser::OpenFlags;
+use pandofs_client::{AccessMask, FileKind};
+
 use crate::context::MountState;
+use crate::convert::to_open_options;
 
 /// The kernel shows the arguments only once the thread sleeps.
 const MAX_ATTEMPT_COUNT: usize = 1000;
@@ -50,6 +54,39 @@ impl SystemCall {
         (flags & (libc::RWF_APPEND | libc::RWF_NOAPPEND) != 0).then_some(flags & libc::RWF_APPEND != 0)
     }
 
+    pub fn is_chown(&self) -> bool {
+        match self.number {
+            #[cfg(target_arch = "x86_64")]
+            libc::SYS_chown | libc::SYS_lchown => true,
+            number => number == libc::SYS_fchown || number == libc::SYS_fchownat,
+        }
+    }
+
+    /// The access that the call needs to a file of `kind` at the end of its path, if no node checks that.
+    pub async fn read_access_mask(&self, mount: &MountState, thread_id: u32, kind: FileKind) -> Option<AccessMask> {
+        let [_, second, third, ..] = self.arguments;
+        let open_flags = match (self.number, kind) {
+            #[cfg(target_arch = "x86_64")]
+            (libc::SYS_access, _) => return Some(AccessMask(second as u8)),
+            (libc::SYS_faccessat | libc::SYS_faccessat2, _) => return Some(AccessMask(third as u8)),
+            (libc::SYS_inotify_add_watch, _) => return Some(AccessMask::READ),
+            (libc::SYS_connect | libc::SYS_sendto | libc::SYS_sendmsg | libc::SYS_sendmmsg, FileKind::Socket) => {
+                return Some(AccessMask::WRITE);
+            }
+            #[cfg(target_arch = "x86_64")]
+            (libc::SYS_creat, FileKind::Fifo) => return Some(AccessMask::WRITE),
+            #[cfg(target_arch = "x86_64")]
+            (libc::SYS_open, FileKind::Fifo) => second,
+            (libc::SYS_openat, FileKind::Fifo) => third,
+            // `open_how` starts with the flags.
+            (libc::SYS_openat2, FileKind::Fifo) => {
+                u64::from_ne_bytes(read_memory(mount, thread_id, third, size_of::<u64>()).await?.try_into().ok()?)
+            }
+            _ => return None,
+        };
+        Some(to_open_options(OpenFlags(open_flags as i32)).get_required_access())
+    }
+
     fn is_plain_write(&self) -> bool {
         matches!(self.number, libc::SYS_write | libc::SYS_pwrite64)
     }
@@ -68,15 +105,20 @@ impl SystemCall {
         if !self.is_vectored_write() {
             return self.is_plain_write().then_some(count);
         }
-        let read_vectors = move || {
-            let mut bytes = vec![0; count.min(libc::UIO_MAXIOV as u64) as usize * size_of::<libc::iovec>()];
-            std::fs::File::open(format!("/proc/{thread_id}/mem"))?.read_exact_at(&mut bytes, address).map(|()| bytes)
-        };
-        let bytes = mount.system_call_reader.run_read(mount.client.get_runtime(), read_vectors).await?;
+        let length = count.min(libc::UIO_MAXIOV as u64) as usize * size_of::<libc::iovec>();
+        let bytes = read_memory(mount, thread_id, address, length).await?;
         // Each vector is an address and a length.
         let mut lengths = bytes.as_chunks().0.iter().skip(1).step_by(2).map(|&word| usize::from_ne_bytes(word) as u64);
         lengths.try_fold(0, u64::checked_add)
     }
+}
+
+async fn read_memory(mount: &MountState, thread_id: u32, address: u64, length: usize) -> Option<Vec<u8>> {
+    let read = move || {
+        let mut bytes = vec![0; length];
+        std::fs::File::open(format!("/proc/{thread_id}/mem"))?.read_exact_at(&mut bytes, address).map(|()| bytes)
+    };
+    mount.system_call_reader.run_read(mount.client.get_runtime(), read).await
 }
 
 #[derive(Clone, Copy)]

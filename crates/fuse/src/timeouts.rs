@@ -42,7 +42,11 @@ impl MountState {
         let number = attributes.get_inode_number();
         let is_shared = attributes.kind != FileKind::Directory
             || numbers.observe_number(attributes.inode, number, now) && !self.needs_request(node);
-        let is_leased = is_cacheable && is_sole_node && is_shared && !self.kernel_cache.has_barrier(node);
+        let is_leased = is_cacheable
+            && is_sole_node
+            && is_shared
+            && !self.checks_squashed_root(attributes.kind)
+            && !self.kernel_cache.has_barrier(node);
         let lease = if is_leased { self.client.get_attribute_lease(&attributes) } else { Duration::ZERO };
         let attribute_timeout = self.kernel_cache.grant_attributes(attributes.inode, lease, thread_id);
         let attributes = FileAttr { ino: INodeNo(numbers.narrow_number(number)), ..to_file_attr(&attributes) };

@@ -92,7 +92,7 @@ impl User {
     /// The rule of `fs.protected_hardlinks`, from which the kernel exempts root even if it is squashed.
     pub fn check_link_source(&self, ownership: Ownership, kind: FileKind) -> Result<(), Error> {
         let is_safe = kind == FileKind::Regular
-            && self.clear_set_id_bits(ownership) == ownership.mode
+            && self.credentials.clear_set_id_bits(ownership) == ownership.mode
             && self.check_access(ownership, kind, AccessMask::READ_WRITE).is_ok();
         (!self.is_squashed || is_safe || self.has_owner_rights(ownership)).then_some(()).ok_or(Error::NotPermitted)
     }
@@ -118,7 +118,9 @@ impl User {
         let mode = match kind {
             FileKind::Symlink => 0o777,
             FileKind::Directory => mode & !(SET_UID | SET_GID) | directory.mode & SET_GID,
-            _ if mode & GROUP_EXECUTE != 0 && inherits_group && !self.can_set_gid_bit(directory) => mode & !SET_GID,
+            _ if mode & GROUP_EXECUTE != 0 && inherits_group && !self.credentials.can_set_gid_bit(directory) => {
+                mode & !SET_GID
+            }
             _ => mode,
         };
         Ownership { uid: self.credentials.uid, gid, mode }
@@ -126,7 +128,7 @@ impl User {
 
     /// The ownership of a file after this user wrote to it, if that differs.
     pub fn get_ownership_after_write(&self, ownership: Ownership) -> Option<Ownership> {
-        let mode = self.clear_set_id_bits(ownership);
+        let mode = self.credentials.clear_set_id_bits(ownership);
         (!self.has_capability(Capability::Fsetid) && mode != ownership.mode).then_some(Ownership { mode, ..ownership })
     }
 
@@ -149,7 +151,7 @@ impl User {
         // Empty `changes` are `chown(-1, -1)`, which clears the set-id bits too.
         let clears_set_id = *changes == AttributeChanges::default()
             && kind != FileKind::Directory
-            && self.clear_set_id_bits(current) != current.mode;
+            && self.credentials.clear_set_id_bits(current) != current.mode;
         let is_ownership_assigned =
             changes.mode.is_some() || changes.uid.is_some() || changes.gid.is_some() || clears_set_id;
         Ok(AttributeUpdate {
@@ -185,26 +187,16 @@ impl User {
             return Err(Error::NotPermitted);
         }
         let mode = match requested_mode {
-            Some(mode) if self.can_set_gid_bit(Ownership { gid, ..current }) => mode,
+            Some(mode) if self.credentials.can_set_gid_bit(Ownership { gid, ..current }) => mode,
             Some(mode) => mode & !SET_GID,
             None if kind == FileKind::Directory => current.mode,
-            None => self.clear_set_id_bits(current),
+            None => self.credentials.clear_set_id_bits(current),
         };
         // Clearing the set-id bits is a `chmod`, which `CAP_CHOWN` alone does not permit.
         if is_chown && mode != current.mode && !self.has_owner_rights(current) {
             return Err(Error::NotPermitted);
         }
         Ok(Ownership { uid, gid, mode })
-    }
-
-    fn clear_set_id_bits(&self, ownership: Ownership) -> u32 {
-        let keeps_set_gid = ownership.mode & GROUP_EXECUTE == 0 && self.can_set_gid_bit(ownership);
-        ownership.mode & !if keeps_set_gid { SET_UID } else { SET_UID | SET_GID }
-    }
-
-    fn can_set_gid_bit(&self, ownership: Ownership) -> bool {
-        self.credentials.is_in_group(ownership.gid)
-            || self.credentials.has_capability_over(Capability::Fsetid, ownership)
     }
 }
 

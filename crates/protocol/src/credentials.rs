@@ -119,6 +119,17 @@ impl Credentials {
             || is_within(0o6 | u32::from(is_executable)) && self.has_capability_over(Capability::DacOverride, ownership)
     }
 
+    /// The mode of a file after a `chown` by this user, or a write without `CAP_FSETID`.
+    pub fn clear_set_id_bits(&self, ownership: Ownership) -> u32 {
+        let keeps_set_gid =
+            ownership.mode & u32::from(mode_bits::GROUP_EXECUTE) == 0 && self.can_set_gid_bit(ownership);
+        ownership.mode & !u32::from(mode_bits::SET_UID | if keeps_set_gid { 0 } else { mode_bits::SET_GID })
+    }
+
+    pub fn can_set_gid_bit(&self, ownership: Ownership) -> bool {
+        self.is_in_group(ownership.gid) || self.has_capability_over(Capability::Fsetid, ownership)
+    }
+
     fn has_mapped_capability(&self, capability: Capability, is_mapped: impl FnOnce(&MappedIds) -> bool) -> bool {
         self.capabilities.as_ref().map_or(self.is_root(), |capabilities| {
             capabilities.bits & capability.to_bit() != 0 && capabilities.mapped_ids.as_ref().is_none_or(is_mapped)

@@ -61,10 +61,6 @@ impl LateReplies {
 
 impl KernelCache {
     pub(super) fn record_reply(self: &Rc<Self>, thread_id: u32, subject: Subject, time: Duration) {
-        // The threads of another PID namespace cannot be sampled.
-        if thread_id == 0 {
-            return;
-        }
         let mut pending = self.late_replies.pending.borrow_mut();
         let reply = pending.entry(thread_id).or_default();
         (reply.time, reply.run_time) = (time, None);

@@ -114,7 +114,7 @@ impl KernelCache {
 
     /// Returns the timeout for `dentry`, on which the client has `lease`, in a reply to `thread_id`.
     pub fn grant_dentry(self: &Rc<Self>, dentry: Dentry, lease: Duration, thread_id: u32) -> Duration {
-        let (timeout, now) = (compute_timeout(lease), self.get_time());
+        let (timeout, now) = (compute_timeout(lease, thread_id), self.get_time());
         if timeout.is_zero() || self.is_contended(dentry.location.0, now) || self.has_rival(&dentry, now) {
             return Duration::ZERO;
         }
@@ -142,7 +142,7 @@ impl KernelCache {
 
     /// Returns the timeout for the attributes of `inode`, on which the client has `lease`, in a reply to `thread_id`.
     pub fn grant_attributes(self: &Rc<Self>, inode: Inode, lease: Duration, thread_id: u32) -> Duration {
-        let timeout = compute_timeout(lease);
+        let timeout = compute_timeout(lease, thread_id);
         if !timeout.is_zero() {
             let reply_time = self.get_time();
             let end_time = reply_time + timeout + TIMEOUT_MARGIN;
@@ -260,6 +260,17 @@ fn decrement_count(counts: &NodeCounts, node: NodeId) {
     }
 }
 
-fn compute_timeout(lease: Duration) -> Duration {
-    lease.saturating_sub(TIMEOUT_MARGIN).min(MAX_TIMEOUT)
+/// Thread 0 stands for all of another PID namespace, whose [late replies](late_replies) cannot be detected.
+fn compute_timeout(lease: Duration, thread_id: u32) -> Duration {
+    if thread_id == 0 { Duration::ZERO } else { lease.saturating_sub(TIMEOUT_MARGIN).min(MAX_TIMEOUT) }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn threads_of_another_pid_namespace_get_no_timeout() {
+        assert_eq!([0, 1].map(|id| compute_timeout(Duration::from_secs(1), id)), [Duration::ZERO, MAX_TIMEOUT]);
+    }
 }

@@ -60,7 +60,10 @@ pub(crate) async fn purge_files(state: Rc<NodeState>, store: Rc<Store>, shard: S
             runtime.yield_now().await;
         }
         is_complete |= is_full_pass && through > 0;
-        parent_leases.replace_directories(&store, shard, parents.values().copied().collect(), is_complete).await;
+        let mut directories = state.leases.borrow().list_directories(shard);
+        directories.retain(|&inode| inode != Inode::ROOT && state.topology.borrow().get_claim(inode).is_none());
+        directories.extend(parents.values());
+        parent_leases.replace_directories(&store, shard, directories, is_complete).await;
         trim_purge_log(&store, shard, &table, &mut last_trimmed_key).await;
     }
 }

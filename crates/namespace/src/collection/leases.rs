@@ -2,7 +2,8 @@
 //!
 //! Clients lease their open files. The leader of each data shard leases, on the topology shard, the last parents of those
 //! that are deleted. That keeps all their ancestors, from which a revival takes the path and its permissions. These
-//! sets do not expire, because the clients of a shard without a leader still have their files open.
+//! sets do not expire, because the clients of a shard without a leader still have their files open. They also include the
+//! deleted directories that clients have open, and lease on their home shards.
 
 use std::collections::hash_map::Entry;
 use std::rc::Rc;
@@ -11,7 +12,7 @@ use std::time::Duration;
 use pandofs_crdt::Inode;
 use pandofs_protocol::{
     Call, Credentials, HANDLE_LEASE_TIME, HANDLE_RENEWAL_INTERVAL, HandleRenewal, HandleTicket, Reply, Request,
-    Response,
+    Response, is_directory_inode,
 };
 use pandofs_runtime::HashMap;
 use pandofs_store::{Store, StoreError};
@@ -79,6 +80,11 @@ impl Leases {
             let set = self.sets.get(&(ShardId::TOPOLOGY, shard.0.into()));
             set.is_some_and(|set| Some(set.leading_since) == leading_since && set.complete_before > 0)
         })
+    }
+
+    pub fn list_directories(&self, shard: ShardId) -> Vec<Inode> {
+        let sets = self.sets.iter().filter(|((other, _), _)| *other == shard);
+        sets.flat_map(|(_, set)| set.numbers.keys().copied()).filter(|&inode| is_directory_inode(inode)).collect()
     }
 
     /// Drops the sets that have expired, or are from an earlier leadership.

@@ -112,6 +112,7 @@ impl MountCommand {
         let flags = MountFlags {
             is_read_only: self.read_only,
             forbids_execution: self.no_exec,
+            is_root_squashed: !is_root_trusted,
             is_uncached: self.no_cache,
             is_32_bit: self.inode32,
         };

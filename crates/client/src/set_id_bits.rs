@@ -1,0 +1,57 @@
+//! An edit clears the set-id bits of its file, by the privileges of the user who makes it.
+
+use pandofs_protocol::mode_bits::{SET_GID, SET_UID};
+
+use crate::{AttributeChanges, Capabilities, Capability, Client, Credentials, Error, File, NamespaceError};
+
+impl File {
+    /// Makes the edits from now on those of `user`, who need not have opened the handle.
+    pub fn set_editing_user(&self, user: Credentials) {
+        self.editing_user.replace(user);
+    }
+
+    pub fn get_editing_uid(&self) -> u32 {
+        self.editing_user.borrow().uid
+    }
+
+    /// As of the last call. Sends nothing.
+    pub fn has_set_id_bits(&self) -> bool {
+        self.state.get_attributes().mode & (SET_UID | SET_GID) != 0
+    }
+
+    pub(crate) fn may_clear_set_id_bits(&self) -> bool {
+        !keeps_set_id_bits(&self.editing_user.borrow()) && self.has_set_id_bits()
+    }
+
+    /// Call before the state records the edit. The commit must clear the bits if any of its writers may not keep them.
+    pub(crate) fn record_editing_user(&self) {
+        let (user, mut writer) = (self.editing_user.borrow(), self.state.writer.borrow_mut());
+        if !self.state.is_dirty() || !keeps_set_id_bits(&user) || keeps_set_id_bits(&writer) {
+            writer.clone_from(&user);
+        }
+    }
+
+    /// For an unlinked file, whose edits need no commit.
+    pub(crate) async fn clear_set_id_bits(&self, caller: &Client) -> Result<(), Error> {
+        let (user, ownership) = (self.editing_user.borrow().clone(), self.state.get_attributes().get_ownership());
+        let mode = user.clear_set_id_bits(ownership);
+        if mode == ownership.mode {
+            return Ok(());
+        }
+        // The owner's empty change clears them whatever the mode is. If that is a squashed root, a writer's `chmod` does.
+        let capabilities = Some(Box::new(Capabilities { bits: 0, mapped_ids: None }));
+        let owner = Credentials { uid: ownership.uid, capabilities, ..user.clone() };
+        for (credentials, mode) in [(owner, None), (user, Some(mode as u16))] {
+            let changes = AttributeChanges { mode, ..AttributeChanges::default() };
+            match caller.with_credentials(credentials).set_attributes(self.state.get_inode(), changes).await {
+                Err(Error::Namespace(NamespaceError::NotPermitted)) => {}
+                result => return result.map(drop),
+            }
+        }
+        Ok(())
+    }
+}
+
+fn keeps_set_id_bits(user: &Credentials) -> bool {
+    user.has_capability(Capability::Fsetid)
+}

@@ -10,8 +10,6 @@ Model testers noted these from reading the code, or saw them once. Each still ha
 | Commands | `status` reports no leader if only its own machine cannot reach it |
 | Mounts | A reader on another mount missed appends that were saved after an unlink, also 3 s later (seen once) |
 | Mounts | Appends through AIO or io_uring, and a commit that is forced between two parts of one append |
-| Mounts | `F_SETLK` on a free range gives `EAGAIN` if another mount needs over 2 s to return its delegation |
 | Checkers | No history covers permissions, the loss of a site, or full and corrupt disks |
 | Checkers | One history had refusals only after 19.6 s in a split site, and one `ESTALE` from `open` of a conflict copy |
 | Checkers | A write with a quorum took 8.9 s under link faults, with a debug build |
-| Mounts | `fchmod` of a FIFO that another mount has removed gives `ESTALE` after the purge (seen once) |

@@ -9,7 +9,14 @@ use pandofs_protocol::{Call, FileLocation, Location, Reply};
 
 use crate::error::expect_reply;
 use crate::file_state::FileState;
-use crate::{Attributes, Client, Error, Inode};
+use crate::{Attributes, Client, Error, File, Inode};
+
+impl File {
+    /// Moves this handle to the revived file or the kept conflict copy in which it continues, if there is one.
+    pub async fn update_inode(&self) -> Result<(), Error> {
+        self.get_caller().check_location(&Rc::downgrade(&self.state)).await
+    }
+}
 
 impl Client {
     pub(crate) fn start_location_check(&self, state: &Rc<FileState>) {

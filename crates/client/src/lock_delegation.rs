@@ -7,20 +7,21 @@ use std::cell::{Cell, RefCell};
 use std::rc::Rc;
 use std::time::Duration;
 
-use pandofs_protocol::{Call, DELEGATION_TIME, LockOutcome};
+use pandofs_protocol::{Call, DELEGATION_TIME, LOCK_LEASE, LockOutcome};
 use tokio::sync::Mutex;
 
 use crate::error::expect_reply;
 use crate::file_state::FileState;
 use crate::mapping_claim::HeldClaim;
-use crate::{Client, Error, FileLock, ThreadId};
+use crate::{Client, Error, File, FileLock, NamespaceError, ThreadId};
 
 /// A lock that follows another within this time starts a delegation.
 const BURST_TIME: Duration = Duration::from_millis(50);
 /// No delegation starts for this long after another client has used the file.
 const CONTENTION_TIME: Duration = Duration::from_secs(2);
-/// Another client's delegation that lasts for this long is that of a stopped client, and counts as a conflict.
+/// One attempt waits this long for the delegation of another client, and then fails with [`UNRETURNED_DELEGATION`].
 pub(crate) const RECALL_TIMEOUT: Duration = DELEGATION_TIME.saturating_mul(4);
+pub(crate) const UNRETURNED_DELEGATION: Error = Error::Namespace(NamespaceError::ClaimantSilent);
 const RECALL_INTERVAL: Duration = Duration::from_millis(20);
 
 struct Tenure {
@@ -60,6 +61,23 @@ impl Delegation {
 
     fn has_expired(&self, now: Duration) -> bool {
         self.tenure.borrow().as_ref().is_some_and(|tenure| now >= tenure.end_time)
+    }
+}
+
+impl File {
+    /// Repeats `attempt` until another client has returned its delegation, or has lost it with its lease.
+    pub(crate) async fn repeat_until_recalled<T>(
+        &self,
+        attempt: impl AsyncFn() -> Result<T, Error>,
+    ) -> Result<T, Error> {
+        let (runtime, thread) = (self.client.get_runtime(), self.get_caller().thread);
+        let deadline = runtime.get_monotonic_time() + 2 * LOCK_LEASE;
+        loop {
+            match attempt().await {
+                Err(UNRETURNED_DELEGATION) if runtime.get_monotonic_time() < deadline => self.set_thread(thread),
+                result => return result,
+            }
+        }
     }
 }
 
@@ -128,7 +146,7 @@ impl Client {
         saved.and(self.send_locks(state, state.get_locks().list_held_locks()).await.map(drop))
     }
 
-    /// A lock of another client that excludes `lock`. It is a delegation only after `deadline`.
+    /// A lock of another client that excludes `lock`. It waits for a delegation until `deadline`.
     pub(crate) async fn test_lock(
         &self,
         state: &FileState,
@@ -149,6 +167,7 @@ impl Client {
                 Some(conflict) if conflict.is_delegation() && self.get_runtime().get_monotonic_time() < deadline => {
                     self.get_runtime().sleep(RECALL_INTERVAL).await;
                 }
+                Some(conflict) if conflict.is_delegation() => return Err(UNRETURNED_DELEGATION),
                 conflict => return Ok(conflict),
             }
         }

@@ -21,7 +21,7 @@ use crate::connection::{CALL_TIMEOUT, PendingCall};
 use crate::dependencies::Trigger;
 use crate::error::expect_reply;
 use crate::file_state::FileState;
-use crate::lock_delegation::{Delegation, RECALL_TIMEOUT};
+use crate::lock_delegation::{Delegation, RECALL_TIMEOUT, UNRETURNED_DELEGATION};
 use crate::lock_set::LockSet;
 use crate::remote_versions::Writer;
 use crate::{AccessMask, Client, Error, File, FileLock, Inode, LockOwner, LockRange, NamespaceError};
@@ -146,6 +146,10 @@ impl File {
 
     /// `F_GETLK`: a lock that would make [`Self::try_lock`] fail. Its `pid` is 0 if another client holds it.
     pub async fn find_conflicting_lock(&self, lock: FileLock) -> Result<Option<FileLock>, Error> {
+        self.repeat_until_recalled(async || self.test_lock(lock).await).await
+    }
+
+    async fn test_lock(&self, lock: FileLock) -> Result<Option<FileLock>, Error> {
         self.share_locks().await?;
         if let Some(conflict) = self.state.get_locks().held.borrow().find_conflict(&lock) {
             return Ok(Some(conflict));
@@ -159,6 +163,18 @@ impl File {
     /// dropped, the lock is not taken. It is released, at the latest, with this handle, unless its owner has
     /// locked the range again through another one.
     pub async fn try_lock(&self, lock: FileLock) -> Result<(), Error> {
+        self.repeat_until_recalled(async || self.attempt_lock(lock).await).await
+    }
+
+    /// The first step of a blocking call. Returns `false` if [`Self::wait_for_lock`] must follow.
+    pub async fn take_free_lock(&self, lock: FileLock) -> Result<bool, Error> {
+        match self.attempt_lock(lock).await {
+            Err(Error::Locked | Error::Unavailable { .. } | UNRETURNED_DELEGATION) => Ok(false),
+            result => result.map(|()| true),
+        }
+    }
+
+    async fn attempt_lock(&self, lock: FileLock) -> Result<(), Error> {
         if !lock.range.is_valid() {
             return Err(NamespaceError::InvalidArgument.into());
         }
@@ -206,13 +222,13 @@ impl File {
         let thread = self.get_caller().thread;
         loop {
             self.set_thread(thread);
-            match self.try_lock(lock).await {
+            match self.attempt_lock(lock).await {
                 // `flock` upgrades a lock by releasing it first, so that two upgrades do not deadlock.
                 Err(Error::Locked) if lock.is_exclusive && matches!(lock.owner, LockOwner::Flock(_)) => {
                     self.set_thread(thread);
                     self.unlock_range(lock.owner, lock.range).await?;
                 }
-                Err(Error::Locked | Error::Unavailable { .. }) => {}
+                Err(Error::Locked | Error::Unavailable { .. } | UNRETURNED_DELEGATION) => {}
                 result => return result,
             }
             loop {
@@ -416,7 +432,7 @@ impl Client {
                     version = current;
                     break;
                 }
-                LockOutcome::Conflict(lock) if lock.is_delegation() && runtime.get_monotonic_time() < deadline => {
+                LockOutcome::Conflict(lock) if lock.is_delegation() => {
                     self.test_lock(state, lock, deadline).await?;
                 }
                 LockOutcome::Conflict(_) => return Err(Error::Locked),

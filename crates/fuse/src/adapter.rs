@@ -5,7 +5,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use fuser::{Errno, FileHandle, LockType, ReplyEmpty, Request, RequestId};
-use pandofs_client::{Cancellation, Credentials, Error, FileLock, LockOwner, ThreadId};
+use pandofs_client::{Cancellation, Credentials, FileLock, LockOwner, ThreadId};
 use pandofs_runtime::{LocalBoxFuture, SharedRuntime};
 use tokio::sync::{Notify, mpsc, oneshot};
 
@@ -172,11 +172,12 @@ impl Adapter {
                 let file = context.mount.files.get(handle)?;
                 if lock_type == LockType::Unlock {
                     return Ok(context.use_file(&file).unlock_range(lock.owner, lock.range).await?);
+                } else if !is_blocking {
+                    return Ok(context.use_file(&file).try_lock(lock).await?);
+                } else if context.use_file(&file).take_free_lock(lock).await? {
+                    return Ok(());
                 }
-                match context.use_file(&file).try_lock(lock).await {
-                    Err(Error::Locked | Error::Unavailable { .. }) if is_blocking => wait_started.notify_one(),
-                    result => return Ok(result?),
-                }
+                wait_started.notify_one();
                 Ok(context.use_file(&file).wait_for_lock(lock).await?)
             };
             let interruption = signals.wait_for_lock_signal(wait_started.notified());

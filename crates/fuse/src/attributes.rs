@@ -40,7 +40,7 @@ impl Context {
         request: SetAttr,
         handle: Option<FileHandle>,
     ) -> Result<TimedAttributes, Failure> {
-        let inode = self.resolve_node(node);
+        let inode = self.resolve_open_node(node).await?;
         let (file, is_truncation) = (self.mount.file_nodes.find_handle(node.0), request.size.is_some());
         let _guard = file.as_ref().filter(|_| is_truncation).map(|file| file.node.truncation_lock.try_read());
         // The kernel sends an empty request for `chown(-1, -1)`, and before a write to a file with set-id bits, which any
@@ -84,7 +84,7 @@ impl Context {
         let (last, now) =
             (&self.mount.last_attributes, FileTime::from_nanoseconds(self.client.get_runtime().get_wall_time()));
         // After `ESTALE`, the kernel repeats a call with a path, which can lead to another inode by now.
-        if !last.is_known_removed(node.0) {
+        if !last.can_have_descriptor(node.0) || resolve_file_alias(inode) != inode {
             return Err(Errno::ESTALE.into());
         }
         match last.complete_result(node.0, self.client.get_attributes(inode).await)? {

@@ -91,7 +91,8 @@ impl Context {
     }
 
     pub async fn create_link(&self, node: INodeNo, parent: INodeNo, name: Bytes) -> Result<TimedAttributes, Failure> {
-        let attributes = self.client.create_link(self.resolve_node(node), self.resolve_node(parent), &name).await?;
+        let attributes =
+            self.client.create_link(self.resolve_open_node(node).await?, self.resolve_node(parent), &name).await?;
         // The link exists, so the call must succeed.
         let attributes = self.mount.follow_lookup(self.thread_id, attributes).await.unwrap_or(attributes);
         let node = self.mount.file_nodes.look_up_node(attributes.inode);

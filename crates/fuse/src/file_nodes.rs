@@ -9,6 +9,7 @@
 use std::cell::{Cell, RefCell};
 use std::rc::{Rc, Weak};
 
+use fuser::INodeNo;
 use pandofs_client::{Attributes, Inode, ThreadId};
 use pandofs_runtime::HashMap;
 
@@ -176,6 +177,14 @@ impl MountState {
 }
 
 impl Context {
+    /// Like [`Self::resolve_node`], for a request that can come through a descriptor without naming its handle.
+    pub async fn resolve_open_node(&self, node: INodeNo) -> Result<Inode, Failure> {
+        if let Some(file) = self.mount.file_nodes.find_handle(node.0) {
+            self.use_file(&file).update_inode().await?;
+        }
+        Ok(self.resolve_node(node))
+    }
+
     /// The attributes of what the handles of `node` read, once the kernel has no other pages. `None` if it has no handle.
     pub async fn get_open_attributes(&self, node: NodeId) -> Result<Option<Attributes>, Failure> {
         let Some(file) = self.mount.file_nodes.find_handle(node) else { return Ok(None) };

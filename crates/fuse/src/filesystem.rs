@@ -347,13 +347,13 @@ impl Filesystem for Adapter {
     fn getxattr(&self, request: &Request, inode: INodeNo, name: &OsStr, buffer_size: u32, reply: ReplyXattr) {
         let Some(name) = copy_supported_name(name) else { return reply.error(Errno::EOPNOTSUPP) };
         self.serve_request(Caller::with_groups(request), reply, async move |context| {
-            Ok((context.client.get_xattr(context.resolve_node(inode), &name).await?, buffer_size))
+            Ok((context.client.get_xattr(context.resolve_open_node(inode).await?, &name).await?, buffer_size))
         });
     }
 
     fn listxattr(&self, request: &Request, inode: INodeNo, buffer_size: u32, reply: ReplyXattr) {
         self.serve_request(Caller::with_groups(request), reply, async move |context| {
-            Ok((join_names(&context.client.list_xattrs(context.resolve_node(inode)).await?), buffer_size))
+            Ok((join_names(&context.client.list_xattrs(context.resolve_open_node(inode).await?).await?), buffer_size))
         });
     }
 
@@ -371,14 +371,17 @@ impl Filesystem for Adapter {
         let Some(name) = copy_supported_name(name) else { return reply.error(Errno::EOPNOTSUPP) };
         let value = Bytes::copy_from_slice(value);
         self.serve_request(Caller::with_groups(request), reply, async move |context| {
-            Ok(context.client.set_xattr(context.resolve_node(inode), &name, value, to_xattr_mode(flags)?).await?)
+            Ok(context
+                .client
+                .set_xattr(context.resolve_open_node(inode).await?, &name, value, to_xattr_mode(flags)?)
+                .await?)
         });
     }
 
     fn removexattr(&self, request: &Request, inode: INodeNo, name: &OsStr, reply: ReplyEmpty) {
         let Some(name) = copy_supported_name(name) else { return reply.error(Errno::EOPNOTSUPP) };
         self.serve_request(Caller::with_groups(request), reply, async move |context| {
-            Ok(context.client.remove_xattr(context.resolve_node(inode), &name).await?)
+            Ok(context.client.remove_xattr(context.resolve_open_node(inode).await?, &name).await?)
         });
     }
 

@@ -5,7 +5,7 @@
 
 use std::cell::RefCell;
 
-use pandofs_client::{AttributeChanges, Attributes, Error, FileTime};
+use pandofs_client::{AttributeChanges, Attributes, Error, FileKind, FileTime};
 use pandofs_runtime::HashMap;
 
 use crate::nodes::NodeId;
@@ -25,8 +25,9 @@ impl LastAttributes {
         self.0.borrow_mut().entry(node).and_modify(|(last, _)| last.link_count = 0);
     }
 
-    pub fn is_known_removed(&self, node: NodeId) -> bool {
-        self.0.borrow().get(&node).is_some_and(|(last, _)| last.link_count == 0)
+    /// Whether a call on the removed `node` can come without a path. A descriptor of a regular file would have a handle.
+    pub fn can_have_descriptor(&self, node: NodeId) -> bool {
+        self.0.borrow().get(&node).is_some_and(|(last, _)| last.link_count == 0 || last.kind != FileKind::Regular)
     }
 
     pub fn remove_node(&self, node: NodeId) {

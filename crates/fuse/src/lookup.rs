@@ -94,16 +94,6 @@ impl LastLookups {
         stale_names.remove(&thread_id).map(|stale| stale.2)
     }
 
-    /// Whether the last lookup of `thread_id`, which has found a file of `kind`, must return an alias.
-    fn needs_alias(&self, thread_id: u32, kind: FileKind) -> bool {
-        let Some(lookup) = self.take_lookup(thread_id) else { return false };
-        // The kernel uses a FIFO or a socket without any request that could fail for an alias.
-        let can_have_alias = !matches!(kind, FileKind::Fifo | FileKind::Socket);
-        let needs_alias = lookup.has_moved && can_have_alias || lookup.is_repetition && kind == FileKind::Directory;
-        self.record_lookup(lookup);
-        needs_alias
-    }
-
     fn record_lookup(&self, lookup: Lookup) {
         self.slots[lookup.thread_id as usize % SLOT_COUNT].set(Some(lookup));
     }
@@ -145,6 +135,20 @@ impl Context {
         self.previous_lookup.as_ref().filter(|lookup| lookup.parent == parent && lookup.name == name)
     }
 
+    /// Whether this lookup, which has found a file of `kind` in `parent`, must return an alias.
+    async fn needs_alias(&self, parent: NodeId, kind: FileKind) -> bool {
+        let Some(mut lookup) = self.mount.last_lookups.take_lookup(self.thread_id) else { return false };
+        // Working directories do not follow an alias, so only a `rename` gets one.
+        if lookup.has_moved && kind == FileKind::Directory && Box::pin(self.mount.is_unlocked(parent)).await {
+            (lookup.has_moved, lookup.source) = (false, None);
+        }
+        // The kernel uses a FIFO or a socket without any request that could fail for an alias.
+        let can_have_alias = !matches!(kind, FileKind::Fifo | FileKind::Socket);
+        let needs_alias = lookup.has_moved && can_have_alias || lookup.is_repetition && kind == FileKind::Directory;
+        self.mount.last_lookups.record_lookup(lookup);
+        needs_alias
+    }
+
     /// The reply to a lookup or `mkdir` of `name`, which `find_entry` performs. Its `inode` is the node id.
     pub async fn create_entry_reply(
         self,
@@ -155,7 +159,7 @@ impl Context {
         let (mount, thread_id, parent_inode) = (self.mount.clone(), self.thread_id, self.resolve_node(parent));
         let rename_count = mount.nodes.borrow().get_rename_count();
         let attributes = mount.follow_lookup(thread_id, find_entry(&self, parent_inode, name.clone()).await?).await?;
-        let needs_alias = mount.last_lookups.needs_alias(thread_id, attributes.kind);
+        let needs_alias = self.needs_alias(parent.0, attributes.kind).await;
         if attributes.kind == FileKind::Directory && !needs_alias {
             mount.splice_directory(attributes.inode, parent.0, rename_count).await;
         }

@@ -102,10 +102,10 @@ impl NodeTable {
     }
 
     /// The names that lead the kernel from the root to the node `id`. `None` if there are none, or they pass `excluded`.
-    pub fn list_path_names(&self, mut id: NodeId, excluded: NodeId) -> Option<Vec<Bytes>> {
+    pub fn list_path_names(&self, mut id: NodeId, excluded: Option<NodeId>) -> Option<Vec<Bytes>> {
         let mut names = Vec::new();
         while id != Inode::ROOT.0 {
-            let node = self.nodes.get(&id).filter(|node| id != excluded && !node.is_splicing)?;
+            let node = self.nodes.get(&id).filter(|node| Some(id) != excluded && !node.is_splicing)?;
             if self.find_live_node(&node.location)?.0 != id || names.len() > self.nodes.len() {
                 return None;
             }

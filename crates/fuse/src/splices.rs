@@ -32,10 +32,11 @@ const WALK_INTERVAL: Duration = Duration::from_millis(200);
 const MAX_BURST_COUNT: u32 = 32;
 
 struct Splice {
-    node: NodeId,
+    /// `None` if the walk only tests the lock of the parent.
+    node: Option<NodeId>,
     /// With the temporary name.
     location: Location,
-    /// Whether the walker has been sent `node`.
+    /// Whether the walker has been sent the reply for `location`.
     is_answered: bool,
 }
 
@@ -70,19 +71,33 @@ impl MountState {
     /// Tries to move the dentry of `directory` into `parent`, if the kernel has it in another one. `rename_count` is that
     /// of the node table before `directory` was found there.
     pub async fn splice_directory(&self, directory: Inode, parent: NodeId, rename_count: u64) {
-        let (splices, runtime) = (&self.splices, self.client.get_runtime());
         let find_node = || self.nodes.borrow().find_moved_node(directory, parent, rename_count);
-        let Some(walker) = splices.walker.as_ref().filter(|_| find_node().is_some()) else { return };
+        if find_node().is_some() {
+            self.walk_to_temporary_name(parent, find_node).await;
+        }
+    }
+
+    /// Whether a lookup in `parent` can complete, which proves that no `rename` holds its lock.
+    pub async fn is_unlocked(&self, parent: NodeId) -> bool {
+        self.walk_to_temporary_name(parent, || None).await
+    }
+
+    /// Returns whether the walker has looked up a new name in `parent`. It finds the result of `find_node` there.
+    async fn walk_to_temporary_name(&self, parent: NodeId, find_node: impl FnOnce() -> Option<NodeId>) -> bool {
+        let (splices, runtime) = (&self.splices, self.client.get_runtime());
+        let Some(walker) = &splices.walker else { return false };
         if !splices.admit_walk(runtime.get_monotonic_time()) {
-            return;
+            return false;
         }
         let deadline = runtime.get_monotonic_time() + WALK_TIMEOUT;
         let Ok(mut abandoned_walk) = runtime.run_with_timeout(WALK_TIMEOUT, splices.abandoned_walk.lock()).await else {
-            return;
+            return false;
         };
         abandoned_walk.take_if(|result| result.try_recv() != Err(TryRecvError::Empty));
-        let (None, Some(node)) = (&*abandoned_walk, find_node()) else { return };
-        let Some(mut names) = self.nodes.borrow().list_path_names(parent, node) else { return };
+        let node = find_node();
+        let (None, Some(mut names)) = (&*abandoned_walk, self.nodes.borrow().list_path_names(parent, node)) else {
+            return false;
+        };
 
         let location = (parent, Bytes::from(format!(".pandofs-moving-{:x}", runtime.generate_random())));
         names.push(location.1.clone());
@@ -99,9 +114,11 @@ impl MountState {
                 break false;
             }
         };
-        if splices.current.take().is_some_and(|splice| splice.is_answered) && is_spliced {
+        let is_answered = splices.current.take().is_some_and(|splice| splice.is_answered);
+        if let Some(node) = node.filter(|_| is_answered && is_spliced) {
             self.nodes.borrow_mut().finish_splice(node, location);
         }
+        is_answered
     }
 }
 
@@ -111,10 +128,15 @@ impl Context {
         // Any other error would invalidate the dentry.
         const FAILURE: Failure = Failure(Errno::ENOMEM);
         self.request.mark_busy(location.0);
+        if let Some(splice) = self.mount.splices.current.borrow_mut().as_mut() {
+            splice.is_answered |= splice.node.is_none() && splice.location == location;
+        }
         let find_node = || {
             let (current, nodes) = (self.mount.splices.current.borrow(), self.mount.nodes.borrow());
             match current.as_ref().ok_or(FAILURE)? {
-                splice if splice.location == location => nodes.find_newest_node(splice.node).ok_or(FAILURE),
+                splice if splice.location == location => {
+                    splice.node.and_then(|node| nodes.find_newest_node(node)).ok_or(FAILURE)
+                }
                 _ => nodes.find_live_node(&location).ok_or(FAILURE),
             }
         };
@@ -124,7 +146,8 @@ impl Context {
             return Err(FAILURE);
         }
         Ok(Box::new(move || {
-            if let Some(splice) = self.mount.splices.current.borrow_mut().as_mut().filter(|splice| splice.node == node)
+            if let Some(splice) =
+                self.mount.splices.current.borrow_mut().as_mut().filter(|splice| splice.node == Some(node))
             {
                 splice.is_answered = true;
                 self.mount.nodes.borrow_mut().start_splice(node);

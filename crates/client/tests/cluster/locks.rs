@@ -299,3 +299,21 @@ fn delegations_exclude_other_clients_while_nodes_restart() {
         });
     }
 }
+
+#[test]
+fn a_delegation_that_is_returned_late_is_no_conflict() {
+    run_test(8, async |fixture| {
+        let [locker, tester] = fixture.open_from_clients().await;
+        let (process, client) = fixture.create_pausable_client();
+        let file = fixture.open_claimed_file(&client).await;
+        cycle_lock(&file, 5).await;
+        process.pause();
+        let calls =
+            join(locker.try_lock(create_range_lock(0, 0)), tester.find_conflicting_lock(create_range_lock(1, 1)));
+        let resume_process = async {
+            fixture.sleep(Duration::from_secs(8)).await;
+            process.resume();
+        };
+        assert_eq!(join(calls, resume_process).await.0, (Ok(()), Ok(None)));
+    });
+}

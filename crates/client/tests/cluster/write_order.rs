@@ -1,6 +1,7 @@
 //! No change becomes visible before the unsaved edits on which it depends.
 
 use std::cell::Cell;
+use std::rc::Rc;
 use std::time::Duration;
 
 use futures_util::future::{join, join_all, join3};
@@ -9,6 +10,7 @@ use pandofs_runtime::LocalBoxFuture;
 use pandofs_transport::NodeId;
 
 use crate::fixture::{AUSTIN, Fixture, MUNICH, generate_content, open_path, rename_path, run_test};
+use crate::revival::LOCK;
 
 const WRITER: ThreadId = ThreadId(1);
 const CHILD: ThreadId = ThreadId(2);
@@ -323,5 +325,41 @@ fn a_full_edit_log_does_not_separate_the_parts_of_an_append() {
         file.append_part(b"(", true).await.and(file.append_part(b")", false).await).unwrap();
         file.append(b"next").await.unwrap();
         assert_eq!(other.read_file(b"log").await.unwrap(), "-()");
+    });
+}
+
+/// Records the last thread whose open files a lock has refreshed.
+struct LockerRecorder(Rc<Cell<ThreadId>>);
+
+impl ProcessModel for LockerRecorder {
+    fn is_descendant(&self, caller: ThreadId, writer: ThreadId) -> bool {
+        caller == writer
+    }
+
+    fn write_back_mappings(&self, _: ThreadId, _: Option<u64>) -> LocalBoxFuture<'_, ()> {
+        Box::pin(async {})
+    }
+
+    fn refresh_open_files(&self, caller: ThreadId, _: u64) -> LocalBoxFuture<'_, Result<(), Error>> {
+        self.0.set(caller);
+        Box::pin(async { Ok(()) })
+    }
+}
+
+#[test]
+fn a_wait_for_a_lock_keeps_its_thread_while_another_uses_the_handle() {
+    run_test(1, async |fixture| {
+        let (client, locker) = (fixture.create_client(AUSTIN), Rc::new(Cell::new(ThreadId::UNKNOWN)));
+        client.set_process_model(Box::new(LockerRecorder(locker.clone())));
+        let file = create_log(&client.with_thread(WRITER), "a").await;
+        let holder = open_path(&fixture.create_client(AUSTIN), "a/log", OpenOptions::READ).await;
+        holder.try_lock(LOCK).await.unwrap();
+        let release_lock = async {
+            fixture.sleep(Duration::from_secs(1)).await;
+            file.set_thread(UNRELATED);
+            holder.close().await
+        };
+        assert_eq!(join(file.wait_for_lock(LOCK), release_lock).await, (Ok(()), Ok(())));
+        assert_eq!(locker.get(), WRITER);
     });
 }

@@ -7,14 +7,12 @@
 //! the handles from before the revival continue in the new one.
 
 use pandofs_crdt::Inode;
-use pandofs_protocol::{Error, FileLocation, VersionId};
+use pandofs_protocol::{Error, VersionId};
 use pandofs_runtime::probe;
-use pandofs_store::{Interrupt, Store};
+use pandofs_store::Interrupt;
 use pandofs_transport::SiteId;
 use serde::{Deserialize, Serialize};
 
-use crate::application::NodeState;
-use crate::collection::leases::can_lack_lease;
 use crate::file::{File, RowSource, load_partial_record};
 use crate::lineage::Lineage;
 use crate::locks::get_file_lock;
@@ -106,27 +104,6 @@ impl Handle {
             }
         }
         candidates.into_iter().max().map_or(Ok(None), |(.., copy)| load_handle_target(copy, self.opened_at, source))
-    }
-
-    /// A local unlink does not end the commits of a writer as long as another client can read them.
-    pub fn load_location<S: RowSource>(
-        self,
-        file: &File,
-        state: &NodeState,
-        store: &Store,
-        source: &mut S,
-    ) -> Result<FileLocation, S::Error> {
-        let mut location = file.load_location(self.site, source)?;
-        location.is_local_unlink &= self.base.is_none() || !self.can_be_shared(file, state, store);
-        Ok(location)
-    }
-
-    /// Whether another client can have the deleted `file` open. A new leader must assume so until it knows the leases.
-    pub fn can_be_shared(self, file: &File, state: &NodeState, store: &Store) -> bool {
-        let link_times = file.record.tombstones.iter().map(|tombstone| tombstone.link.timestamp.time);
-        let first_opened_at = link_times.fold(self.opened_at, u64::min);
-        state.leases.borrow().is_shared(file.inode)
-            || can_lack_lease(store, state.shards.get_home_shard(file.inode), first_opened_at)
     }
 }
 

@@ -127,7 +127,7 @@ pub struct FileLocation {
     pub parent: Inode,
     pub name: Bytes,
     pub is_deleted: bool,
-    /// The file is deleted, and this site removed its last link. For a writer, also: no other client has it open.
+    /// The file is deleted, and this site removed its last link.
     pub is_local_unlink: bool,
 }
 

@@ -166,3 +166,49 @@ fn a_shared_save_to_an_unlinked_file_converges_with_a_remote_rename_or_delete() 
         });
     }
 }
+
+#[test]
+fn a_reader_that_has_just_opened_a_cached_file_sees_the_appends_after_its_unlink() {
+    for is_synced in [true, false] {
+        run_test(8, async |fixture| {
+            let (client, other) = (fixture.create_client(AUSTIN), crate::cache::create_caching_client(&fixture));
+            fixture.sleep(Duration::from_secs(10)).await;
+            let writer = client.create_and_open(Inode::ROOT, b"f", 0o644, OpenOptions::WRITE).await.unwrap();
+            append_and_sync(&writer, "0").await;
+            // The leases of these opens end, while the content stays cached.
+            for index in 0..100 {
+                match index {
+                    0..3 => drop(other.read_file(b"f").await.unwrap()),
+                    _ => drop(other.lookup(Inode::ROOT, b"f").await.unwrap()),
+                }
+                fixture.sleep(Duration::from_millis(50)).await;
+            }
+            let reader = open_path(&other, "f", OpenOptions::READ).await;
+            client.remove_file(Inode::ROOT, b"f").await.unwrap();
+            writer.append(b"1").await.unwrap();
+            if is_synced {
+                writer.close().await.unwrap();
+            } else {
+                client.write_file(b"marker", b"").await.unwrap();
+            }
+            reader.get_attributes().await.unwrap();
+            assert_eq!(read_whole_file(&reader).await, "01", "is_synced={is_synced}");
+        });
+    }
+}
+
+#[test]
+fn a_save_after_a_local_unlink_survives_a_remote_rename_that_arrives_after_the_close() {
+    run_test(9, async |fixture| {
+        let client = fixture.create_client(AUSTIN);
+        fixture.sleep(Duration::from_secs(10)).await;
+        let file = client.create_and_open(Inode::ROOT, b"f", 0o644, OpenOptions::WRITE).await.unwrap();
+        fixture.cluster.wait_for_replication().await;
+        fixture.cluster.simulation.cut_link(AUSTIN, MUNICH);
+        client.remove_file(Inode::ROOT, b"f").await.unwrap();
+        rename_path(&fixture.create_client(MUNICH), "f", "g").await;
+        file.append(b"1").await.and(file.close().await).unwrap();
+        fixture.cluster.simulation.heal_network();
+        assert_eq!(fixture.read_converged_files("").await, [("g".into(), "1".into())]);
+    });
+}

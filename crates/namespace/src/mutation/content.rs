@@ -222,19 +222,16 @@ impl Mutation<'_, '_> {
         }
         user.check_handle_access(commit.inode, file.get_ownership(), AccessMask::WRITE)?;
         let deletion = file.record.is_deleted().then(|| file.load_location(site, source)).transpose()?;
-        // Another client can read a commit to a file that this site has unlinked.
-        let can_be_shared = || handle.can_be_shared(&file, self.state, &self.service.store);
-        let deletion = deletion.filter(|location| !(location.is_local_unlink && can_be_shared()));
+        // Another client can read a commit to a file that this site has unlinked, and a concurrent rename can keep it.
+        let deletion = deletion.filter(|location| !location.is_local_unlink);
         let successor = file.find_successor(commit.base, &lineage, commit.rebase_on_remote, source)?;
         let mark = self.load_mark(inode, commit.base)?;
-        if !deletion.as_ref().is_some_and(|location| location.is_local_unlink)
-            && let Some(outcome) = self.check_truncation(inode, commit, mark, successor.is_some())?
-        {
+        if let Some(outcome) = self.check_truncation(inode, commit, mark, successor.is_some())? {
             return Ok(ControlFlow::Break(outcome));
         }
         match (deletion, successor) {
             // After a remote unlink, the file comes back with what the other writers of this site had saved.
-            (Some(location), successor) if location.is_local_unlink || successor.is_none() => {
+            (Some(location), None) => {
                 return Ok(ControlFlow::Break(CommitOutcome::Deleted(location)));
             }
             (_, Some((attributes, content))) => {

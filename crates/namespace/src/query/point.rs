@@ -78,7 +78,7 @@ impl PointReader<'_, '_> {
             }
             &Call::LocateFile { inode, opened_at, base } => {
                 let handle = Handle { site, inode, opened_at, base };
-                Reply::Location(handle.load_location(&handle.load_file(self.view)?, self.state, store, self.view)?)
+                Reply::Location(handle.load_file(self.view)?.load_location(site, self.view)?)
             }
             Call::LocateCopyOwner { inode } => match load_copy_owner(*inode, self.view)? {
                 Some(owner) => {

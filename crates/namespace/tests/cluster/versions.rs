@@ -73,14 +73,13 @@ fn commit_to_a_deleted_file_tells_who_deleted_it_and_where_it_was() {
         local.remove(ROOT, "d", true).await.unwrap();
         merge_sites(&cluster).await;
         for (session, is_local_unlink) in [(&local, true), (&remote, false)] {
-            let expected = CommitOutcome::Deleted(FileLocation {
-                inode,
-                parent,
-                name: to_bytes("f"),
-                is_deleted: true,
-                is_local_unlink,
-            });
-            assert_eq!(session.commit(inode, base, "one", false).await, Ok(expected));
+            let expected = FileLocation { inode, parent, name: to_bytes("f"), is_deleted: true, is_local_unlink };
+            let location = session.call(Call::LocateFile { inode, opened_at: u64::MAX, base: Some(base) }).await;
+            assert_eq!(location, Ok(Reply::Location(expected.clone())));
+            match session.commit(inode, base, "one", false).await.unwrap() {
+                CommitOutcome::Committed(attributes) => assert!(is_local_unlink && attributes.link_count == 0),
+                outcome => assert_eq!((outcome, is_local_unlink), (CommitOutcome::Deleted(expected), false)),
+            }
             assert_eq!(session.set_mode(inode, 0o600).await.unwrap().link_count, 0);
             assert_eq!(session.get_attributes(parent).await.unwrap().link_count, 0);
             let Ok(Reply::Path(path)) = session.call(Call::GetPath { directory: parent }).await else { panic!() };

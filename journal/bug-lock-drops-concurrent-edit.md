@@ -6,8 +6,9 @@ Found by a model tester. It came with the fix of F34.
   replace the remote version without a conflict copy.
 - **Cause.** The first lock moves all handles of a mount to the remote version. It ignored the kernel's dirty pages, and every
   writer then counted as having seen that version.
-- **Fix.** The pages are written back first. A writer replaces the remote version only if it has read it under a lock. Any other
-  [returns to its former base, or saves a concurrent version](bug-f40-idle-writer-freezes-readers.md).
-- **Cost.** A handle that locks and writes without a `read` leaves a conflict copy, unless it has `O_WRONLY | O_APPEND`.
-- **Test.** `lock_drops_mapped_stores.py`, `lock_of_reader_drops_remote_version.py`,
-  `a_writer_that_a_reader_has_moved_replaces_the_remote_version_only_after_a_read_under_a_lock`.
+- **Fix.** The pages are written back first. A lock moves the file only if each other writer last used it under a lock, and
+  never to the version of a deleted file. If the locker itself had used it without a lock, an overwrite before its next read
+  starts a concurrent version. [A first fix](bug-f40-idle-writer-freezes-readers.md), which moved writers back, failed.
+- **Cost.** Beside a writer without locks, a lock does not show the remote version.
+- **Test.** `lock_drops_mapped_stores.py`, `lock_of_reader_drops_remote_version.py`, `seek_under_lock_drops_remote_version.py`,
+  `lock_revives_discarded_version.py`.

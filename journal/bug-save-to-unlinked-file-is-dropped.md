@@ -11,4 +11,4 @@ Found by model testers, as two leads.
   `repeated_reads_need_no_node`, and did not cover the rename.
 - **Cost.** An unlinked scratch file costs as much as a named one: it is committed and replicated, and its `close` can fail.
 - **Test.** `a_save_after_a_local_unlink_survives_a_remote_rename_that_arrives_after_the_close`,
-  `a_reader_that_has_just_opened_a_cached_file_sees_the_appends_after_its_unlink`.
+  `a_reader_that_has_just_opened_a_cached_file_sees_the_appends_after_its_unlink`, `writer_of_unlinked_file_misses_save.py`.

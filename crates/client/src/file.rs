@@ -16,7 +16,7 @@ use crate::file_state::FileState;
 use crate::file_table::Epoch;
 use crate::mapping_claim::HeldClaim;
 use crate::page_cache::{PageCache, WHOLE_FILE};
-use crate::remote_versions::Writer;
+use crate::remote_versions::{Mover, Writer};
 use crate::{
     AccessMask, Attributes, ChunkError, Client, Credentials, Error, FileKind, FileTime, Inode, NamespaceError,
 };
@@ -61,7 +61,6 @@ pub struct File {
     pub(crate) editing_user: RefCell<Credentials>,
     is_closed: bool,
     pub(crate) writer: Option<Rc<Writer>>,
-    is_follower: bool,
     pub(crate) is_abandoned: Cell<bool>,
 }
 
@@ -210,7 +209,6 @@ impl File {
             id: client.shared.files.allocate_number(),
             editing_user: RefCell::new(client.credentials.clone()),
             writer: (access.0 & AccessMask::WRITE.0 != 0).then(|| state.add_writer()),
-            is_follower: access == AccessMask::READ && !state.is_diverged.get(),
             client,
             state,
             access,
@@ -224,7 +222,6 @@ impl File {
         file.state.record_observer(file.client.thread, true);
         file.state.handle_count.update(|count| count + 1);
         file.state.reader_count.update(|count| count + usize::from(file.is_readable()));
-        file.state.follower_count.update(|count| count + usize::from(file.is_follower));
         if file.is_writable() {
             file.client.record_thread(file.client.thread);
             file.state.writer_count.update(|count| count + 1);
@@ -331,8 +328,8 @@ impl File {
                 result => result?,
             }
         }
-        if is_outdated && state.is_diverged.get() && state.check_not_fenced().is_ok() {
-            caller.follow_for_readers(state).await?;
+        if is_outdated && state.is_diverged.get() && state.reader_count.get() > 0 && state.check_not_fenced().is_ok() {
+            Box::pin(caller.follow_remote_write(state, Mover::Reader)).await?;
         }
         caller.commit_appends(state, false).await?;
         let known @ Attributes { inode, size, allocated_bytes, mtime, version, .. } = self.get_known_attributes();
@@ -381,6 +378,9 @@ impl File {
     }
 
     pub async fn write_at(&self, offset: u64, data: &[u8]) -> Result<(), Error> {
+        if offset < self.get_size() {
+            self.keep_unread_version().await?;
+        }
         self.apply_edit(async || {
             if offset >= self.get_size() {
                 self.state.editor.retain_unedited_base().await?;
@@ -394,6 +394,7 @@ impl File {
 
     /// Truncates and writes in one step, so that no version holds one without the other.
     pub async fn replace_content(&self, data: &[u8]) -> Result<(), Error> {
+        self.keep_unread_version().await?;
         self.apply_edit(async || {
             self.state.editor.wait_for_capacity().await?;
             self.change_range(WHOLE_FILE, |editor| editor.set_size(0).and(editor.stage_write(Some(0), data))).await
@@ -414,6 +415,7 @@ impl File {
 
     /// Makes a range read as zeros and frees its space. The size does not change.
     pub async fn punch_hole(&self, offset: u64, length: u64) -> Result<(), Error> {
+        self.keep_unread_version().await?;
         let punch_hole = |editor: &FileEditor| {
             editor.punch_hole(offset, length);
             Ok(())
@@ -483,8 +485,6 @@ impl File {
             drop(state.version_lock.lock().await);
         }
         state.check_not_fenced()?;
-        let _guard = self.writer.as_ref().map(|writer| writer.edit_guard.clone());
-        self.leave_remote_version(&caller).await?;
         caller.commit_sibling_edits(state).await?;
         self.refresh_if_outdated().await?;
         let result = async {
@@ -518,6 +518,7 @@ impl File {
 
     fn record_edit(&self, caller: &Client) {
         self.record_editing_user();
+        self.record_access();
         caller.record_thread(caller.thread);
         // A write-back has no thread.
         let writer = if caller.thread == ThreadId::UNKNOWN { self.client.thread } else { caller.thread };
@@ -545,7 +546,6 @@ impl Drop for File {
         self.state.reader_count.update(|count| count - usize::from(self.is_readable()));
         self.state.writer_count.update(|count| count - usize::from(self.is_writable()));
         self.state.executor_count.update(|count| count - usize::from(self.access == AccessMask::EXECUTE));
-        self.state.follower_count.update(|count| count - usize::from(self.is_follower));
         self.state.abandoned_writer_count.update(|count| count - usize::from(self.is_abandoned.get()));
         self.start_handle_unlock();
         self.start_delegation_return();

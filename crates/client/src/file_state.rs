@@ -62,8 +62,6 @@ pub(crate) struct FileState {
     pub reader_count: Cell<usize>,
     pub writer_count: Cell<usize>,
     pub writers: RefCell<Vec<Weak<Writer>>>,
-    /// The handles that only read, apart from those that were opened on a version that is no longer visible.
-    pub follower_count: Cell<usize>,
     /// The writers that have called [`crate::File::abandon_edits`].
     pub abandoned_writer_count: Cell<usize>,
     /// The edits are discarded once the running commit has released the version lock.
@@ -131,7 +129,6 @@ impl FileState {
             reader_count: Cell::new(0),
             writer_count: Cell::new(0),
             writers: RefCell::default(),
-            follower_count: Cell::new(0),
             abandoned_writer_count: Cell::new(0),
             has_abandoned_edits: Cell::new(false),
             executor_count: Cell::new(0),

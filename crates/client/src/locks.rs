@@ -23,7 +23,7 @@ use crate::error::expect_reply;
 use crate::file_state::FileState;
 use crate::lock_delegation::{Delegation, RECALL_TIMEOUT, UNRETURNED_DELEGATION};
 use crate::lock_set::LockSet;
-use crate::remote_versions::Writer;
+use crate::remote_versions::{Mover, Writer};
 use crate::{AccessMask, Client, Error, File, FileLock, Inode, LockOwner, LockRange, NamespaceError};
 
 /// A fifth of the lease.
@@ -210,7 +210,7 @@ impl File {
         let acknowledgement = result.unwrap_or(Err(Error::Unavailable { shard: self.get_home_shard() }))?;
         self.state.get_locks().remove_from_handles(lock.owner, lock.range);
         self.state.get_locks().handle_locks.borrow_mut().entry(self.id).or_default().insert_lock(lock);
-        self.writer.iter().for_each(|writer| writer.has_seen_move.set(true));
+        self.record_lock();
         let _ = acknowledgement.send(());
         Ok(())
     }
@@ -367,7 +367,7 @@ impl Client {
         if [granted_version, version].into_iter().flatten().any(|version| version != state.get_base_version()) {
             let current = self.refresh_state(state, access).await?;
             if current.is_some() && is_first_lock {
-                self.follow_remote_write(state, writer).await?;
+                self.follow_remote_write(state, Mover::Locker(writer)).await?;
             }
         }
         state.pages.wait_for_invalidation().await;

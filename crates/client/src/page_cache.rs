@@ -147,7 +147,7 @@ impl File {
 
     /// Call when the cache starts a read, so that no other thread replaces its pages meanwhile.
     pub fn record_cached_read(&self) {
-        self.record_read();
+        self.record_access();
         drop(self.state.pages.reads.start_read(self.client.get_runtime(), self.get_caller().thread));
     }
 
@@ -156,7 +156,6 @@ impl File {
     pub async fn write_back_pages(&self, offset: u64, mut data: Vec<u8>) -> Result<(), Error> {
         let (editor, pages) = (&self.state.editor, &self.state.pages);
         pages.has_been_mapped.set(true);
-        self.record_read();
         let changes = Rc::new(pages.changes.clone());
         pages.write_backs.borrow_mut().retain(|other| other.strong_count() > 0);
         pages.write_backs.borrow_mut().push(Rc::downgrade(&changes));

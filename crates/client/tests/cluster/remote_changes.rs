@@ -4,7 +4,6 @@ use bytes::Bytes;
 use pandofs_client::{Inode, OpenOptions};
 
 use crate::fixture::{AUSTIN, MUNICH, generate_content, open_path, read_whole_file, rename_path, run_test};
-use crate::revival::LOCK;
 
 fn sort_contents(files: Vec<(String, Bytes)>) -> Vec<Bytes> {
     let mut contents: Vec<_> = files.into_iter().map(|(_, content)| content).collect();
@@ -139,60 +138,5 @@ fn a_revived_file_keeps_its_extended_attributes() {
         let revived = writer.resolve_path(b"f").await.unwrap();
         assert_ne!(revived, inode);
         assert_eq!(writer.get_xattr(revived, b"user.tag").await.unwrap(), "signed");
-    });
-}
-
-#[test]
-fn a_writer_that_a_reader_has_moved_replaces_the_remote_version_only_after_a_read_under_a_lock() {
-    let cases: [(bool, bool, &[&str]); 4] = [
-        (false, false, &["Aaaa", "mmmmmm"]),
-        (false, true, &["Ammmmm", "mmmmmm"]),
-        (true, false, &["Ammmmm", "mmmmmm"]),
-        (true, true, &["Ammmmm"]),
-    ];
-    for (is_locking, is_reading, expected) in cases {
-        run_test(1, async |fixture| {
-            let austin = fixture.create_client(AUSTIN);
-            austin.write_file(b"f", b"aaaa").await.unwrap();
-            let reader = open_path(&austin, "f", OpenOptions::READ).await;
-            let writer = open_path(&austin, "f", OpenOptions::READ_WRITE).await;
-            for content in ["m", "mmmmmm"] {
-                fixture.cluster.wait_for_replication().await;
-                fixture.create_client(MUNICH).write_file(b"f", content.as_bytes()).await.unwrap();
-                fixture.cluster.wait_for_replication().await;
-                reader.get_attributes().await.unwrap();
-                assert_eq!(read_whole_file(&reader).await, content);
-            }
-            if is_locking {
-                writer.try_lock(LOCK).await.unwrap();
-            }
-            if is_reading {
-                assert_eq!(read_whole_file(&writer).await, "mmmmmm");
-            }
-            writer.write_at(0, b"A").await.unwrap();
-            writer.close().await.unwrap();
-            assert_eq!(sort_contents(fixture.read_converged_files("").await), expected);
-        });
-    }
-}
-
-#[test]
-fn writers_on_two_lines_keep_their_bytes_beside_a_reader() {
-    run_test(1, async |fixture| {
-        let austin = fixture.create_client(AUSTIN);
-        let old_writer = austin.create_and_open(Inode::ROOT, b"f", 0o644, OpenOptions::WRITE).await.unwrap();
-        let reader = open_path(&austin, "f", OpenOptions::READ).await;
-        old_writer.write_at(0, b"aaaa").await.and(old_writer.sync().await).unwrap();
-        fixture.cluster.wait_for_replication().await;
-        fixture.create_client(MUNICH).write_file(b"f", b"m").await.unwrap();
-        fixture.cluster.wait_for_replication().await;
-        assert_eq!(reader.get_attributes().await.unwrap().size, 1);
-        let new_writer = open_path(&austin, "f", OpenOptions::WRITE).await;
-        for index in 0..2 {
-            new_writer.write_at(1 + index, b"M").await.unwrap();
-            old_writer.write_at(4 + index, b"A").await.unwrap();
-        }
-        old_writer.close().await.and(new_writer.close().await).unwrap();
-        assert_eq!(sort_contents(fixture.read_converged_files("").await), ["aaaaAA", "mMM"]);
     });
 }

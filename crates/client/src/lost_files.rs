@@ -188,6 +188,9 @@ impl Client {
             // A user has overwritten or deleted the file meanwhile.
             _ => return Ok(()),
         };
+        if current.link_count == 1 && self.has_transferred_links(file).await? {
+            return self.finish_replacement(file, is_open).await;
+        }
         let (mut content, mut alternative_paths) = (NewContent::EMPTY, Vec::new());
         for (index, alternative) in fallback.alternatives.iter().enumerate() {
             let serial = if index == 0 { String::new() } else { format!("-{}", index + 1) };
@@ -201,9 +204,7 @@ impl Client {
             if (changes.uid, changes.gid, changes.mode) == (Some(current.uid), Some(current.gid), Some(current.mode)) {
                 content = self.retain_version(&complete.version).await?;
             } else {
-                let copy =
-                    self.save_copy(file.parent, &file.get_replacement_name(), &complete.version, changes).await?;
-                replacement = Some(copy.ok_or(NamespaceError::AlreadyExists)?);
+                replacement = Some(self.create_replacement(file, &complete.version, changes).await?);
             }
         }
         let handle_path = (is_open && replacement.is_some()).then(|| join_path(&file.ancestors, &file.get_lost_name()));
@@ -216,15 +217,10 @@ impl Client {
             return self.overwrite_version(inode, base, content).await.map(drop);
         };
         self.transfer_links(file, replacement).await?;
-        match self.overwrite_version(inode, base, content).await? {
-            CommitOutcome::Committed(emptied) if !is_open && !self.has_open_handles(inode).await? => {
-                self.remove_unchanged_file(file.parent, &file.get_lost_name(), emptied.into()).await
-            }
-            _ => Ok(()),
-        }
+        self.finish_replacement(file, is_open).await
     }
 
-    async fn overwrite_version(
+    pub(crate) async fn overwrite_version(
         &self,
         inode: Inode,
         base: VersionId,

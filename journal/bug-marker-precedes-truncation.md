@@ -6,7 +6,8 @@ Found by a model tester.
   and the old content, for up to 5 s.
 - **Cause.** Other threads did not commit a file that was truncated and not yet written.
 - **Fix.** They do. That alone made a busy mount publish the empty half of its rewrites, and the history checker failed
-  `atomic-content`. So they first wait for the first write, until 0.5 s after the truncation. The order does not depend on that time.
-- **Cost.** After `program > log` on a log that is not empty, the changes of unrelated processes of that mount wait until the
-  program writes or changes anything, for up to 0.5 s.
-- **Test.** `tests/cases/marker_precedes_truncation.py`, `the_change_of_another_thread_follows_a_truncation_and_its_prompt_write`.
+  `atomic-content`. So they first wait for the first write. The order does not depend on that wait. With 0.5 s for all, four starts
+  of `job > log` a second reduced another user's 2,559 `mkdir` calls to 8, so other processes wait only 20 ms.
+- **Cost.** That wait. Readers can see an empty file if the first write comes later, as on a local disk.
+- **Test.** `tests/cases/marker_precedes_truncation.py`, `tests/cases/truncations_stall_other_users.py`,
+  `the_change_of_another_thread_follows_a_truncation_and_its_prompt_write`.

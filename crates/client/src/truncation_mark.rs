@@ -22,8 +22,10 @@ const MAX_RENEWAL_DELAY: Duration = Duration::from_secs(1);
 /// The mark of a new file that has not been written for this long is released.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(5);
 /// The time for the first write of a rewrite. It is counted in ticks, so that a pause of this process uses up only one.
-const FIRST_WRITE_TICK: Duration = Duration::from_millis(100);
-const FIRST_WRITE_TICK_COUNT: u32 = 5;
+const FIRST_WRITE_TICK: Duration = Duration::from_millis(10);
+const FIRST_WRITE_TICK_COUNT: u32 = 50;
+/// The part of it that other processes wait, which any user can impose on them.
+const OTHER_PROCESS_TICK_COUNT: u32 = 2;
 
 /// Dropping it releases the mark.
 pub(crate) struct HeldMark {
@@ -95,19 +97,18 @@ impl Client {
     /// Whether `barrier` would publish `state` as an empty file, although another thread is probably about to write it.
     pub(crate) fn awaits_first_write(&self, barrier: Barrier, state: &Rc<FileState>) -> bool {
         let tick_count = state.mark.borrow().as_ref().and_then(|mark| Some(mark.tick_count.as_ref()?.get()));
-        // A parent process usually waits for its child.
-        let is_blocked_by_caller = |writer| {
-            let model = self.shared.process_model.get().filter(|_| self.thread != ThreadId::UNKNOWN);
-            writer == self.thread
-                || model.is_some_and(|model| {
-                    model.is_descendant(self.thread, writer) && !model.is_same_process(self.thread, writer)
-                })
+        let model = self.shared.process_model.get().filter(|_| self.thread != ThreadId::UNKNOWN);
+        let get_max_count = |writer| match model {
+            _ if barrier.trigger == Trigger::Timer => FIRST_WRITE_TICK_COUNT,
+            _ if writer == self.thread || barrier.is_target(state) => 0,
+            Some(model) if !model.is_same_process(self.thread, writer) => OTHER_PROCESS_TICK_COUNT,
+            _ => FIRST_WRITE_TICK_COUNT,
         };
-        tick_count.is_some_and(|count| count < FIRST_WRITE_TICK_COUNT)
-            && state.editor.get_size() == 0
+        state.editor.get_size() == 0
             && state.editor.get_base().get_size() > 0
-            && (barrier.trigger == Trigger::Timer
-                || !barrier.is_target(state) && !state.origins.list_writers().into_iter().any(is_blocked_by_caller))
+            && tick_count.is_some_and(|count| {
+                state.origins.list_writers().into_iter().all(|writer| count < get_max_count(writer))
+            })
     }
 
     /// Renews the mark of `holder`, also during a slow commit, and ends it early if another client waits for it.

@@ -7,5 +7,8 @@ Listed as a limit of 0.2.0.
 - **Fix.** Partial. Each `read` now starts with a request, and a refresh waits until 10 ms after it, as for a read that
   fetches pages. A reader that is slower than that, or a rebase in a commit, can still mix pages, like a read beside a write
   on ext4.
+- **Failed attempt.** Direct I/O for all handles, with `FUSE_DIRECT_IO_ALLOW_MMAP` of Linux 6.6. A read of 128 MiB still mixed versions, because
+  it takes many requests. The flag also applies to every handle, so two mounts could map one file for writing, which
+  [loses SQLite's commits](page-coherence.md).
 - **Cost.** A refresh can wait 10 ms more.
 - **Test.** `tests/cases/read_mixes_versions.py` fails with reads of 128 MiB. With reads of 1 MiB, it passed for 20 s.

@@ -10,3 +10,5 @@ Listed as a known defect of 0.2.0.
   waits for a claimant, which could be waiting for its lock.
 - **Cost.** None.
 - **Test.** `an_attempt_that_its_release_has_overtaken_claims_nothing`. The runs of 30 minutes were not repeated.
+- **Attempt.** Eight processes each mapped a file every 1.6 s, while a second mount kept reading them. On 0.2.0, without faults, the slowest of
+  389,573 reads took 0.05 s. So no case shows the defect, and the fix is unconfirmed.

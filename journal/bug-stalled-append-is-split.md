@@ -11,4 +11,4 @@ Found by a model tester.
   commit that bounds the edit log no longer runs between two parts.
 - **Cost.** One read of `/proc/TID/mem` for a vectored append that can have parts. Calls that depend on a stalled append fail after 12 s.
 - **Test.** `stalled_append_is_split`, `earlier_locks_split_appends` and `mount_in_pid_namespace_splits_appends` in `tests/cases`;
-  `a_commit_with_the_thread_id_of_a_running_append_waits_for_it`.
+  `a_commit_with_the_thread_id_of_a_running_append_waits_for_it`, `a_full_edit_log_does_not_separate_the_parts_of_an_append`.

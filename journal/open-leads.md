@@ -8,7 +8,6 @@ Model testers noted these from reading the code, or saw them once. Each still ha
 | Retirement | One that stopped in its first phase is not finished by the retirement of another site. |
 | Commands | `ok-to-stop` and `accept-loss` do not check the cluster file |
 | Commands | `status` reports no leader if only its own machine cannot reach it |
-| Mounts | Appends through AIO or io_uring, and a commit that is forced between two parts of one append |
 | Checkers | No history covers permissions, the loss of a site, or full and corrupt disks |
 | Checkers | One history had refusals only after 19.6 s in a split site, and one `ESTALE` from `open` of a conflict copy |
 | Checkers | A write with a quorum took 8.9 s under link faults, with a debug build |

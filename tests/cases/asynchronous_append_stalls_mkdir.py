@@ -1,9 +1,8 @@
 #!/usr/bin/env python3
-"""Two mounts append records of 200 kB with io_submit, through O_RDWR | O_APPEND descriptors, while other processes create
-directories there. Control: write instead of io_submit. Right outcome: each record is contiguous."""
+"""Two mounts append records of 200 kB with io_submit, through O_RDWR | O_APPEND descriptors, while another process creates
+directories on both. Control: write instead of io_submit. Right outcome: no record is torn, and no mkdir takes 1.5 s."""
 
 import ctypes
-import itertools
 import os
 import platform
 import struct
@@ -34,11 +33,6 @@ def append_records(path: Path, record: bytes, deadline: float) -> None:
     os.close(descriptor)
 
 
-def create_directories(parent: Path) -> None:
-    for index in itertools.count():
-        (parent / f"{os.getpid()}-{index}").mkdir()
-
-
 def check_records(work_directory: Path) -> Result:
     if platform.machine() != "x86_64" or not Path("/proc/sys/fs/aio-nr").exists():
         raise MissingRequirementError("the case needs the AIO system calls of x86_64")
@@ -47,15 +41,19 @@ def check_records(work_directory: Path) -> Result:
     paths[0].touch()
     deadline, writers = time.monotonic() + DURATION_SECONDS, []
     for path, record in zip(paths, RECORDS, strict=True):
-        PROCESS_CONTEXT.Process(target=create_directories, args=(path.parent,)).start()
         writers.append(PROCESS_CONTEXT.Process(target=append_records, args=(path, record, deadline)))
         writers[-1].start()
+    latencies: list[float] = []
+    while (start_time := time.monotonic()) < deadline:
+        paths[len(latencies) % 2].with_name(str(len(latencies))).mkdir()
+        latencies.append(time.monotonic() - start_time)
     for writer in writers:
         writer.join()
         assert writer.exitcode == 0
     lines = paths[1].read_bytes().splitlines(keepends=True)
     torn_count = sum(line not in RECORDS for line in lines)
-    return Result(torn_count == 0, f"{torn_count} of {len(lines)} records are torn")
+    summary = f"{torn_count} of {len(lines)} records are torn; the slowest mkdir took {max(latencies):.1f} s"
+    return Result(torn_count == 0 and max(latencies) < 1.5, summary)
 
 
 run_case(check_records)

@@ -24,7 +24,6 @@ The full command, in three alternating runs on an otherwise idle machine with 32
 | Before | 98,523, 92,672 and 375,079 | 47, 43 and 40 | 169, 158 and 152 |
 | After | 0, 0 and 0 | 2.0, 1.5 and 2.9 | 159, 157 and 163 |
 
-**Cost.** A catch-up can be slower when the disks are the limit, although these runs do not show it. The promise of 30 s (K32) stays
-broken: `large_backlog_converges_slowly` is expected to fail.
+**Cost.** A catch-up can be slower when the disks are the limit, although these runs do not show it.
 
 **Test.** `a_catch_up_yields_slow_disks_to_local_calls`.

@@ -10,4 +10,5 @@ also covers the directories that an earlier release let grow.
 
 **Cost.** None known.
 
-**Tests.** `revived_directory_is_split`, `large_revived_directory_is_never_split` and `large_revived_member_stalls_merges`.
+**Tests.** The ignored `directory_that_exceeds_one_log_entry_is_split` rules out the same fault for a live directory of 300,000 names.
+`revived_directory_is_split`, `large_revived_directory_is_never_split` and `large_revived_member_stalls_merges`.

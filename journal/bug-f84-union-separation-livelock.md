@@ -14,8 +14,9 @@ The first attempt made all directory calls wait for the thread. It had no electi
 
 **Cost.** Path queries, and directory calls that meet a conflict, wait during such an evaluation.
 
-**What remains**, by reading. Each replica applies the merge's rows without yielding, which for a far larger tree can cost one election,
-but after the commit.
+**What remains.** With 600,000 directories, a debug build on four cores had four elections: `large_union_commit_costs_elections` is expected
+to fail. By reading, the cause is that each replica applies the merge's rows without yielding. No fix was built. Applying them in slices would
+have to hold back reads, later log entries, checkpoints and snapshots, because a delta must not be applied twice.
 
 **Tests.** `large_trees_are_separated_off_the_event_loop_beside_directory_calls` and `separating_large_union_stalls`. The simulator
 detaches the topology for almost every change of a union.

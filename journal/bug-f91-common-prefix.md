@@ -9,11 +9,13 @@
 - A page of a union's listing can end inside a name group, and the scan for collisions no longer needs whole groups.
 - A merge reads a group in time slices, and reassigns a large one on another thread.
 - A reassignment covers only the entries that can compete with the changed ones.
+- Of a group with over 1,023 names, a call or lookup reads only the conflicts, and the names that the related claims can get.
 
 **Cost.** Each page inside a large group of a union reads the whole group.
 
-**What remains.** A local call on a suffixed or contested name still reads its group without yielding, as does a lookup of a shortened or
-absent suffixed name in a union.
+**What remains.** Those conflicts are read without yielding, and the whole group until a changed union has been scanned:
+`many_clashes_in_name_group_stall_calls` is expected to fail. Reading in time slices was rejected by reading, because the locks of a call expire
+after 1 s. An index of conflicts by literal name and by inode would need a migration, and was not built.
 
-**Tests.** `common_prefix_stalls_merges`, `large_name_group_is_unlistable`, `queries_return_bounded_parts_of_a_large_name_group` and
+**Tests.** `calls_on_a_clash_in_a_large_name_group_read_only_its_conflicts`, `common_prefix_stalls_merges`, `large_name_group_is_unlistable`, `queries_return_bounded_parts_of_a_large_name_group` and
 `merge_splits_a_directory_whose_names_have_one_long_prefix`.

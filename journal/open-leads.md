@@ -4,7 +4,6 @@ Model testers noted these from reading the code, or saw them once. Each still ha
 
 | Area | Lead |
 |---|---|
-| Splits | A directory that outgrows one log entry before its split, in a backlog or while a shard has no leader, may never be split |
 | Retirement | One that stopped in its first phase is not finished by the retirement of another site. |
 | Commands | `ok-to-stop` and `accept-loss` do not check the cluster file |
 | Commands | `status` reports no leader if only its own machine cannot reach it |

@@ -10,7 +10,7 @@ use pandofs_runtime::codec::{self, DecodeError, InlineValue};
 use pandofs_runtime::{HashMap, HashSet, probe};
 use serde::{Deserialize, Serialize};
 
-use crate::related_entries::RelatedEntries;
+use crate::related_entries::read_related_entries;
 use crate::{Claim, ClaimChange, FileKind, Location, Name, NameGroup, format_conflict_name, is_plain_name};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -68,6 +68,14 @@ pub struct EntryChange {
     pub after: Option<Entry>,
 }
 
+/// Entries of one name group, in any order.
+#[derive(Clone, Debug)]
+pub enum GroupEntries {
+    All(Vec<Entry>),
+    /// At least those that have a generated name, or whose name another member of the union has too.
+    Conflicting(Vec<Entry>),
+}
+
 /// Stored entries. Both methods read for update: they lock the name group.
 pub trait EntrySource {
     type Error;
@@ -75,8 +83,7 @@ pub trait EntrySource {
     /// The entry whose visible name is `location`.
     fn read_entry(&mut self, location: &Location) -> Result<Option<Entry>, Self::Error>;
 
-    /// All entries of `group`, in any order.
-    fn read_name_group(&mut self, group: NameGroup) -> Result<Vec<Entry>, Self::Error>;
+    fn read_name_group(&mut self, group: NameGroup) -> Result<GroupEntries, Self::Error>;
 }
 
 /// Gives each of the `claims` of one name group a unique name. `site_names` is indexed by site id.
@@ -156,7 +163,14 @@ pub fn update_group<S: EntrySource>(
     let previous_length = entry_changes.len();
     if !update_uncontested_names(source, changes, entry_changes)? {
         entry_changes.truncate(previous_length);
-        reassign_group(source.read_name_group(changes[0].0)?, changes, site_names, entry_changes);
+        let claims = Vec::from_iter(changes.iter().map(|(_, change)| change.borrow().get_claim()));
+        let Location { parent, name } = &claims[0].location;
+        reassign_group(
+            read_related_entries(source, &[*parent], name, &claims, site_names)?,
+            changes,
+            site_names,
+            entry_changes,
+        );
     }
     Ok(())
 }
@@ -199,8 +213,6 @@ fn reassign_group(
     site_names: &[String],
     entry_changes: &mut Vec<EntryChange>,
 ) {
-    let entries = RelatedEntries::from_claims(changes.iter().map(|(_, change)| change.borrow().get_claim()))
-        .select_entries(entries);
     let mut removed = HashSet::default();
     let mut claims = Vec::new();
     for (_, change) in changes {

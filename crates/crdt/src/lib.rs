@@ -36,7 +36,9 @@ pub use claim::{Claim, ClaimChange, FileKind, diff_claims};
 pub use directory::{Creation, DirectoryChange, DirectoryRecord, DirectoryState, Placement, PlacementTimestamp};
 pub use directory_mtime::{DirectoryMtime, ListingChange};
 pub use discarded::DiscardedMove;
-pub use entries::{Entry, EntryChange, EntrySource, assign_names, sort_claim_changes, update_entries, update_group};
+pub use entries::{
+    Entry, EntryChange, EntrySource, GroupEntries, assign_names, sort_claim_changes, update_entries, update_group,
+};
 pub use file::{Content, FileRecord, Link, Release, Tombstone, Version};
 pub use identifiers::{Inode, LinkId, Location, Name, Timestamp};
 pub use names::{

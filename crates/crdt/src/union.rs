@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 use crate::access::{ROOT_UID, SET_GID_BIT};
 use crate::entries::get_site_name;
 use crate::names::may_be_shortened;
-use crate::related_entries::RelatedEntries;
+use crate::related_entries::read_related_entries;
 use crate::{
     Entry, EntryChange, EntrySource, Inode, Location, Name, Ownership, assign_names, format_conflict_name,
     is_plain_name, remove_conflict_suffix,
@@ -88,7 +88,7 @@ impl Union {
             if let Some(entry) = self.find_suffixed_entry(source, name, site_names)? {
                 return Ok(Some(entry));
             }
-            let entries = RelatedEntries::from_name(name).select_entries(self.read_member_entries(source, name)?);
+            let entries = read_related_entries(source, &self.members, name, &[], site_names)?;
             return Ok(combine_entries(entries, site_names).into_iter().find(|entry| entry.name == name));
         }
         let entries = self.read_members(name, |location| source.read_entry(&location))?;
@@ -117,11 +117,6 @@ impl Union {
                 || claim.location.name == literal_name && first_name == name && !may_be_shortened(name)
         };
         Ok(entries.into_iter().find(|entry| entry.name == name).filter(is_certain))
-    }
-
-    /// The entries that the members have in the name group of `name`, for [`combine_entries`].
-    pub fn read_member_entries<S: EntrySource>(&self, source: &mut S, name: &Name) -> Result<Vec<Entry>, S::Error> {
-        Ok(self.read_members(name, |location| source.read_name_group(location.get_group()))?.concat())
     }
 
     /// Starts all reads before it returns an error, so that a source can fetch them in one round trip.

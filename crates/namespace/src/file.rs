@@ -63,7 +63,7 @@ impl RowSource for &Table {
     }
 }
 
-/// A [`RowSource`] for changes, which also search the links of a file.
+/// A [`RowSource`] that can limit a scan.
 pub(crate) trait RangeSource: RowSource {
     fn scan_first_rows(&mut self, lock: LockId, range: KeyRange, row_count: usize) -> Result<Vec<Row>, Self::Error>;
 }
@@ -71,6 +71,12 @@ pub(crate) trait RangeSource: RowSource {
 impl RangeSource for (&mut Transaction<'_>, ShardId) {
     fn scan_first_rows(&mut self, lock: LockId, range: KeyRange, row_count: usize) -> Result<Vec<Row>, Interrupt> {
         self.0.scan_range(self.1, lock, range, row_count)
+    }
+}
+
+impl RangeSource for ReadView<'_> {
+    fn scan_first_rows(&mut self, lock: LockId, range: KeyRange, row_count: usize) -> Result<Vec<Row>, Interrupt> {
+        self.scan_range(lock, &range, row_count)
     }
 }
 

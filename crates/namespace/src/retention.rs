@@ -136,6 +136,9 @@ pub(crate) fn record_local_departures(
             ))
         }));
     }
+    // An unlink can follow a new placement of a remaining link, which keeps its name.
+    displacements.reverse();
+    displacements.dedup_by_key(|displacement| displacement.inode);
     for claim in plan.entries.iter().filter_map(|change| Some(&change.before.as_ref()?.claim)) {
         let mut new_claims = plan.entries.iter().filter_map(|change| Some(&change.after.as_ref()?.claim));
         let mut has_left = || match new_claims.find(|new| new.inode == claim.inode) {

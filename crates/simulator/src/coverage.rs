@@ -53,6 +53,7 @@ pub const PROBES: &[(&str, u64)] = &[
     ("namespace.displacements_released", 200),
     ("namespace.excerpt_refused", 200),
     ("namespace.file_purged", 200),
+    ("namespace.group_rows_decoded", 200),
     ("namespace.listing_resumed_on_new_snapshot", 5000),
     ("namespace.member_split_by_merge", 200),
     ("namespace.merge_opposes_pending_move", 2000),

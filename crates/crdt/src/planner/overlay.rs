@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use super::View;
 use super::reader::Reader;
-use crate::related_entries::RelatedEntries;
+use crate::related_entries::read_related_entries;
 use crate::{
     CollisionChange, Entry, EntryChange, EntrySource, Location, Name, NameGroup, Union, combine_entries, is_plain_name,
 };
@@ -48,8 +48,8 @@ impl<V: View> Reader<'_, V> {
     /// Each name that `union` shows in the group of `changes`, with its entries before and after them.
     fn overlay_group(&mut self, union: &Union, changes: &[&EntryChange]) -> Result<Vec<Transition>, V::Error> {
         let changed = changes.iter().flat_map(|change| change.before.iter().chain(&change.after));
-        let related = RelatedEntries::from_claims(changed.map(|entry| &entry.claim));
-        let before = related.select_entries(union.read_member_entries(self, &changes[0].location.name)?);
+        let claims = Vec::from_iter(changed.map(|entry| &entry.claim));
+        let before = read_related_entries(self, &union.members, &changes[0].location.name, &claims, self.site_names)?;
         let is_kept = |entry: &&Entry| changes.iter().all(|change| change.before.as_ref() != Some(entry));
         let added = changes.iter().filter_map(|change| change.after.as_ref());
         let after = before.iter().filter(is_kept).chain(added).cloned().collect();

@@ -2,8 +2,9 @@
 
 use super::small_map::SmallMap;
 use super::{PlanError, View};
+use crate::related_entries::read_related_entries;
 use crate::{
-    Claim, Entry, EntrySource, FileRecord, Inode, LoadedRows, Location, NameGroup, RecordPart, Topology,
+    Claim, Entry, EntrySource, FileRecord, GroupEntries, Inode, LoadedRows, Location, NameGroup, RecordPart, Topology,
     combine_entries,
 };
 
@@ -13,7 +14,7 @@ pub(super) struct Reader<'a, V> {
     pub view: &'a mut V,
     pub site_names: &'a [String],
     entries: SmallMap<Location, Option<Entry>, 2>,
-    groups: SmallMap<NameGroup, Vec<Entry>, 1>,
+    groups: SmallMap<NameGroup, GroupEntries, 1>,
     files: SmallMap<Inode, Option<FileRecord>, 1>,
 }
 
@@ -62,15 +63,10 @@ impl<'a, V: View> Reader<'a, V> {
         if let Some(entry) = self.read_visible_entry(&claim.location)?.filter(|entry| entry.claim == *claim) {
             return Ok(entry);
         }
-        let entry = match self.view.read_parent_union(&claim.location)? {
-            Some(union) => {
-                let entries = union.read_member_entries(self, &claim.location.name)?;
-                combine_entries(entries, self.site_names).into_iter().find(|entry| entry.claim == *claim)
-            }
-            None => {
-                self.read_cached_group(claim.location.get_group())?.iter().find(|each| each.claim == *claim).cloned()
-            }
-        };
+        let (union, Location { parent, name }) = (self.view.read_parent_union(&claim.location)?, &claim.location);
+        let members = union.as_ref().map_or(std::slice::from_ref(parent), |union| &union.members);
+        let entries = read_related_entries(self, members, name, &[claim], self.site_names)?;
+        let entry = combine_entries(entries, self.site_names).into_iter().find(|entry| entry.claim == *claim);
         entry.ok_or(PlanError::Inconsistent(claim.inode))
     }
 
@@ -110,10 +106,6 @@ impl<'a, V: View> Reader<'a, V> {
     pub fn read_topology<T>(&mut self, read: impl FnOnce(&Topology) -> T) -> Result<T, V::Error> {
         self.view.access_topology(|topology| read(topology))
     }
-
-    fn read_cached_group(&mut self, group: NameGroup) -> Result<&mut Vec<Entry>, V::Error> {
-        self.groups.get_or_try_insert(&group, || self.view.read_name_group(group))
-    }
 }
 
 impl<V: View> EntrySource for Reader<'_, V> {
@@ -123,7 +115,7 @@ impl<V: View> EntrySource for Reader<'_, V> {
         self.entries.get_or_try_insert(location, || self.view.read_entry(location)).cloned()
     }
 
-    fn read_name_group(&mut self, group: NameGroup) -> Result<Vec<Entry>, V::Error> {
-        self.read_cached_group(group).cloned()
+    fn read_name_group(&mut self, group: NameGroup) -> Result<GroupEntries, V::Error> {
+        self.groups.get_or_try_insert(&group, || self.view.read_name_group(group)).cloned()
     }
 }

@@ -332,15 +332,18 @@ impl Topology {
         self.nodes.get(inode).is_some_and(|node| node.visible_child_count > 0)
     }
 
-    /// The directories with a popped placement inside a deleted directory, which it keeps from being purged. Sorted.
-    pub fn list_obstructing_directories(&self) -> Vec<Inode> {
-        let is_obstructing = |&(&inode, &pop_count): &(&Inode, &usize)| {
-            let popped = self.get_record(inode).into_iter().flat_map(|record| record.placements).rev();
-            popped.take(pop_count).any(|each| self.get_state(each.location.parent) == DirectoryState::Deleted)
-        };
-        let mut inodes: Vec<_> = self.pop_counts.iter().filter(is_obstructing).map(|(inode, _)| *inode).collect();
+    /// Sorted.
+    pub fn list_popped_directories(&self) -> Vec<Inode> {
+        let mut inodes = Vec::from_iter(self.pop_counts.keys().copied());
         inodes.sort_unstable();
         inodes
+    }
+
+    /// Whether `inode` has a popped placement inside a deleted directory, which it keeps from being purged.
+    pub fn is_obstructing(&self, inode: Inode) -> bool {
+        let placements = self.get_record(inode).into_iter().flat_map(|record| record.placements).rev();
+        let mut popped = placements.take(self.pop_counts.get(&inode).copied().unwrap_or(0));
+        popped.any(|each| self.get_state(each.location.parent) == DirectoryState::Deleted)
     }
 
     /// The newest popped move of each visible directory, sorted by inode. Popped pins are not moves.

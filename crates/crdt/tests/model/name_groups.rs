@@ -15,6 +15,7 @@ const MEMBERS: [Inode; 2] = [Inode(100), Inode(101)];
 struct StoredEntries {
     entries: Vec<Entry>,
     group_read_count: usize,
+    returns_only_conflicts: bool,
 }
 
 impl EntrySource for StoredEntries {
@@ -24,9 +25,16 @@ impl EntrySource for StoredEntries {
         Ok(self.entries.iter().find(|entry| entry.get_location() == *location).cloned())
     }
 
-    fn read_name_group(&mut self, group: NameGroup) -> Result<Vec<Entry>, Infallible> {
+    fn read_name_group(&mut self, group: NameGroup) -> Result<GroupEntries, Infallible> {
         self.group_read_count += 1;
-        Ok(self.entries.iter().filter(|entry| entry.claim.location.get_group() == group).cloned().collect())
+        let entries = self.entries.iter().filter(|entry| entry.claim.location.get_group() == group).cloned();
+        let is_conflicting = |entry: &Entry| {
+            entry.has_generated_name() || self.entries.iter().any(|other| other.name == entry.name && other != entry)
+        };
+        Ok(match self.returns_only_conflicts {
+            true => GroupEntries::Conflicting(entries.filter(is_conflicting).collect()),
+            false => GroupEntries::All(entries.collect()),
+        })
     }
 }
 
@@ -52,8 +60,9 @@ fn create_claim(inode: Inode, location: Location, time: u64, origin: u16) -> Cla
 #[test]
 fn partial_updates_and_lookups_equal_the_assignment_of_the_whole_group() {
     let (site_names, union) = (["p", "q"].map(String::from), Union { members: MEMBERS.into(), handle: MEMBERS[0] });
-    for seed in select_seeds(0..100) {
-        let (mut rng, mut stored) = (Pcg64::seed_from_u64(seed), StoredEntries::default());
+    for (seed, returns_only_conflicts) in select_seeds(0..100).flat_map(|seed| [(seed, false), (seed, true)]) {
+        let (mut rng, mut stored) =
+            (Pcg64::seed_from_u64(seed), StoredEntries { returns_only_conflicts, ..Default::default() });
         let prefix = "x".repeat([150, 240, 254][seed as usize % 3]);
         let mut names = Vec::from_iter((0..4).map(|index| Name::from(format!("{prefix}{index}"))));
         for step in 0..30 {

@@ -231,12 +231,15 @@ impl Site {
         self.collisions = self.list_collisions();
     }
 
+    fn is_colliding(&self, entry: &Entry) -> bool {
+        let union = self.topology.get_union(entry.claim.location.parent);
+        union.is_some_and(|union| {
+            union.list_locations(&entry.name).filter_map(|each| self.get_member_entry(&each)).count() > 1
+        })
+    }
+
     fn list_collisions(&self) -> BTreeSet<Collision> {
-        let count_holders = |entry: &Entry| {
-            let union = self.topology.get_union(entry.claim.location.parent)?;
-            Some(union.list_locations(&entry.name).filter(|each| self.get_member_entry(each).is_some()).count())
-        };
-        let colliding = self.list_member_entries().into_iter().filter(|entry| count_holders(entry) > Some(1));
+        let colliding = self.list_member_entries().into_iter().filter(|entry| self.is_colliding(entry));
         colliding
             .map(|entry| Collision { is_directory: entry.claim.is_directory(), location: entry.get_location() })
             .collect()
@@ -371,10 +374,15 @@ impl EntrySource for Site {
         Ok(self.get_member_entry(location))
     }
 
-    fn read_name_group(&mut self, group: NameGroup) -> Result<Vec<Entry>, Interrupt> {
+    fn read_name_group(&mut self, group: NameGroup) -> Result<GroupEntries, Interrupt> {
         self.record_access(Access::Group)?;
         let keys = self.entries.keys().filter(|(other, _)| *other == group);
-        Ok(keys.filter_map(|(_, name)| self.get_member_entry(&Location::new(group.parent, name.clone()))).collect())
+        let entries = keys.filter_map(|(_, name)| self.get_member_entry(&Location::new(group.parent, name.clone())));
+        let is_conflicting = |entry: &Entry| entry.has_generated_name() || self.is_colliding(entry);
+        Ok(match self.index % 2 {
+            0 => GroupEntries::All(entries.collect()),
+            _ => GroupEntries::Conflicting(entries.filter(is_conflicting).collect()),
+        })
     }
 }
 

@@ -15,6 +15,8 @@ use super::FILE_GRACE_GENERATIONS;
 use crate::service::NamespaceService;
 
 const CHECK_INTERVAL: Duration = Duration::from_secs(1);
+/// The records that are decoded without yielding.
+const SLICE_DIRECTORY_COUNT: usize = 1024;
 
 impl NamespaceService {
     pub async fn pin_stable_cycles(self: Rc<Self>) {
@@ -33,13 +35,18 @@ impl NamespaceService {
                 continue;
             }
             checked_through = through;
-            let directories = self.state.topology.borrow().list_obstructing_directories();
-            for inode in directories {
+            let directories = self.state.topology.borrow().list_popped_directories();
+            for (inode, count) in directories.into_iter().zip(1usize..) {
+                if count.is_multiple_of(SLICE_DIRECTORY_COUNT) {
+                    store.router.runtime.yield_now().await;
+                }
                 if !self.state.topology.is_loaded() {
                     checked_through = 0;
                     break;
                 }
-                if self.state.topology.borrow().get_record(inode).is_some_and(|record| record.changed_at <= through) {
+                if self.state.topology.borrow().is_obstructing(inode)
+                    && self.state.topology.borrow().get_record(inode).is_some_and(|record| record.changed_at <= through)
+                {
                     probe!("namespace.stable_cycle_pinned");
                     if self.run_internal_call(shard, &Call::PinDirectory { inode }).await.is_err() {
                         checked_through = 0;

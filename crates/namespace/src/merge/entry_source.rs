@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
-use pandofs_crdt::{ClaimChange, Entry, EntrySource, Location, Name, NameGroup};
+use pandofs_crdt::{ClaimChange, Entry, EntrySource, GroupEntries, Location, Name, NameGroup};
 use pandofs_protocol::NameHash;
 use pandofs_runtime::{HashMap, HashSet, probe};
 use pandofs_store::{Row, Write, WriteBatch};
@@ -82,13 +82,13 @@ impl EntrySource for MergedEntries<'_> {
         })
     }
 
-    fn read_name_group(&mut self, group: NameGroup) -> Result<Vec<Entry>, NotPrefetched> {
+    fn read_name_group(&mut self, group: NameGroup) -> Result<GroupEntries, NotPrefetched> {
         let mut entries = decode_name_group(group, self.rows.ok_or(NotPrefetched)?);
         if let Some(overlay) = self.overlay {
             entries.retain(|entry| !overlay.contains_key(&entry.name));
             entries.extend(overlay.values().flatten().cloned());
         }
-        Ok(entries)
+        Ok(GroupEntries::All(entries))
     }
 }
 

@@ -5,8 +5,8 @@ use std::slice;
 use std::sync::Arc;
 
 use pandofs_crdt::{
-    AccessRegister, DirectoryState, Entry, EntrySource, FileRecord, Inode, LoadedRows, Location, NameGroup, Ownership,
-    RecordPart, Topology, TopologyLock, Union, VacatedName, View,
+    AccessRegister, DirectoryState, Entry, EntrySource, FileRecord, GroupEntries, Inode, LoadedRows, Location,
+    NameGroup, Ownership, RecordPart, Topology, TopologyLock, Union, VacatedName, View,
 };
 use pandofs_protocol::{Error, NameHash, Redirect, get_inode_origin};
 use pandofs_store::{Interrupt, LockMode};
@@ -16,9 +16,10 @@ use smallvec::SmallVec;
 use super::{CallResult, Mutation};
 use crate::file::{File, load_copy_owner, load_partial_record};
 use crate::locks::{get_directory_lock, get_group_lock, get_header_lock, get_token_lock};
+use crate::name_groups::read_group_entries;
 use crate::overflow::Selection;
 use crate::revival::check_not_revived;
-use crate::rows::{Header, RowKey, decode_entry, decode_name_group, decode_stored, ranges};
+use crate::rows::{Header, RowKey, decode_entry, decode_stored};
 use crate::service::Failure;
 
 pub(super) struct LockedHeader {
@@ -195,7 +196,7 @@ impl EntrySource for CheckedEntries<'_, '_, '_> {
         Ok(entry)
     }
 
-    fn read_name_group(&mut self, group: NameGroup) -> CallResult<Vec<Entry>> {
+    fn read_name_group(&mut self, group: NameGroup) -> CallResult<GroupEntries> {
         self.0.read_name_group(group)
     }
 }
@@ -214,11 +215,9 @@ impl EntrySource for Mutation<'_, '_> {
         Ok(shard.and(entry)?)
     }
 
-    fn read_name_group(&mut self, group: NameGroup) -> CallResult<Vec<Entry>> {
-        let (parent, hash) = (group.parent, NameHash::from_stem_hash(group.hash));
-        let (shard, prefix) = (self.lock_partition(parent, hash)?.shard, ranges::get_group_prefix(parent, hash));
-        let rows = self.transaction.scan(shard, get_group_lock(parent, hash), LockMode::Exclusive, &prefix)?;
-        Ok(decode_name_group(group, &rows))
+    fn read_name_group(&mut self, group: NameGroup) -> CallResult<GroupEntries> {
+        let shard = self.lock_partition(group.parent, NameHash::from_stem_hash(group.hash))?.shard;
+        Ok(read_group_entries(group, &mut (&mut *self.transaction, shard))?)
     }
 }
 

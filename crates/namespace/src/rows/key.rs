@@ -282,6 +282,13 @@ pub(crate) mod ranges {
         prefix
     }
 
+    /// The prefixes of the `Conflict` rows, and of the `Collision` rows, in the name group of `hash`.
+    pub fn list_group_index_prefixes(directory: Inode, hash: NameHash) -> [[Vec<u8>; 2]; 2] {
+        let group = &(hash.0 << HASH_SHIFT).to_be_bytes()[..GROUP_BYTES];
+        [CONFLICT, COLLISION]
+            .map(|tag| [0, 1].map(|is_file| encode_prefix(&[tag, is_file], directory, group).into_vec()))
+    }
+
     pub fn get_directory_conflicts_range() -> KeyRange {
         KeyRange::with_prefix([CONFLICT, 0])
     }

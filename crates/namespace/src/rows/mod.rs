@@ -60,6 +60,7 @@ use pandofs_crdt::{
 };
 use pandofs_protocol::Displacement;
 use pandofs_runtime::codec::{decode, encode};
+use pandofs_runtime::probe;
 use pandofs_store::Row;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -175,5 +176,6 @@ pub(crate) fn decode_entry_row((key, value): &Row) -> Entry {
 
 /// Decodes the rows under the key prefix of `group`. Other groups can share it, because it has only part of the hash.
 pub(crate) fn decode_name_group(group: NameGroup, rows: &[Row]) -> Vec<Entry> {
+    probe!("namespace.group_rows_decoded" with rows.len());
     rows.iter().map(decode_entry_row).filter(|entry| entry.claim.location.get_group() == group).collect()
 }

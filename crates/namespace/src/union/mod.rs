@@ -6,19 +6,20 @@
 pub(crate) mod scan;
 pub(crate) mod successors;
 
-use pandofs_crdt::{Entry, EntrySource, Inode, Location, NameGroup};
+use pandofs_crdt::{Entry, EntrySource, GroupEntries, Inode, Location, NameGroup};
 use pandofs_protocol::NameHash;
 use pandofs_storage::{KeyRange, ScanLimit};
 use pandofs_store::Row;
 
-use crate::file::RowSource;
+use crate::file::RangeSource;
 use crate::locks::get_group_lock;
-use crate::rows::{RowKey, decode_entry, decode_name_group, ranges, read_entry_hash};
+use crate::name_groups::read_group_entries;
+use crate::rows::{RowKey, decode_entry, ranges, read_entry_hash};
 
 /// The `Entry` rows of one shard.
 pub(crate) struct StoredEntries<'a, S>(pub &'a mut S);
 
-impl<S: RowSource> EntrySource for StoredEntries<'_, S> {
+impl<S: RangeSource> EntrySource for StoredEntries<'_, S> {
     type Error = S::Error;
 
     fn read_entry(&mut self, location: &Location) -> Result<Option<Entry>, S::Error> {
@@ -27,10 +28,8 @@ impl<S: RowSource> EntrySource for StoredEntries<'_, S> {
         Ok(value.map(|value| decode_entry(location.clone(), &value)))
     }
 
-    fn read_name_group(&mut self, group: NameGroup) -> Result<Vec<Entry>, S::Error> {
-        let (parent, hash) = (group.parent, NameHash::from_stem_hash(group.hash));
-        let rows = self.0.scan_rows(get_group_lock(parent, hash), &ranges::get_group_prefix(parent, hash))?;
-        Ok(decode_name_group(group, &rows))
+    fn read_name_group(&mut self, group: NameGroup) -> Result<GroupEntries, S::Error> {
+        read_group_entries(group, self.0)
     }
 }
 

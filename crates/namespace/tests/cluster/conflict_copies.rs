@@ -96,6 +96,10 @@ fn racing_link_saves_a_deleted_version_of_a_file_with_many_links() {
                 }
             }
             r.write_file(file, "again").await.unwrap();
+            if saving_count == 1 {
+                cluster.pull_operations(SiteId(2), &[SiteId(0)]).await;
+                r.remove(ROOT, "saving-0", false).await.unwrap();
+            }
             merge_sites(cluster).await;
             let tree = read_common_tree(cluster).await;
             assert_eq!(tree.values().any(|node| node.content.as_deref() == Some("saved")), saving_count > 0);

@@ -12,7 +12,7 @@ use pandofs_runtime::probe::{ARE_PROBES_ENABLED, set_observer};
 use pandofs_transport::SiteId;
 
 use crate::merge_sites;
-use crate::session::{Session, create_listing};
+use crate::session::{Session, create_listing, to_text};
 use crate::unions::run_test;
 
 const ROOT: Inode = Inode::ROOT;
@@ -88,4 +88,42 @@ fn queries_return_bounded_parts_of_a_large_name_group() {
         let values = p.lease_values(Call::LeaseNames { parent: directory, names }).await;
         assert_eq!(values.iter().filter(|value| matches!(value, LeasedValue::Name { .. })).count(), FILE_COUNT);
     });
+}
+
+#[test]
+fn calls_on_a_clash_in_a_large_name_group_read_only_its_conflicts() {
+    for is_union in [false, true] {
+        run_test(3, 4000, async |cluster, [p, q, _]| {
+            let directory = p.make_directory(ROOT, "d").await.unwrap();
+            let other = if is_union {
+                q.make_directory(ROOT, "d").await.unwrap()
+            } else {
+                cluster.pull_operations(SiteId(1), &[SiteId(0)]).await;
+                directory
+            };
+            let names = Vec::from_iter((0..1100).map(|index| format!("{index:x>250}")));
+            for (session, parent, names) in [(&p, directory, &names[..]), (&q, other, &names[..2])] {
+                for name in names {
+                    session.create_file(parent, name, "").await.unwrap();
+                }
+            }
+            merge_sites(cluster).await;
+            let conflicts = p.list_conflicts().await;
+            let max_row_count = Rc::new(Cell::new(0));
+            let count = max_row_count.clone();
+            set_observer(Some(Box::new(move |name, value| {
+                let row_count = value.downcast_ref::<usize>().filter(|_| name == "namespace.group_rows_decoded");
+                count.update(|count| count.max(row_count.copied().unwrap_or(0)));
+            })));
+            p.remove(directory, &names[0], false).await.unwrap();
+            for (conflict, new_name) in conflicts.iter().zip(["first", "second"]) {
+                let name = to_text(&conflict.path[2..]);
+                assert_eq!(p.look_up(directory, &name).await, Ok(conflict.inode));
+                p.rename((directory, &name), (ROOT, new_name)).await.unwrap();
+            }
+            set_observer(None);
+            assert!((1..=4).contains(&max_row_count.get()) || !ARE_PROBES_ENABLED, "{max_row_count:?}");
+            assert_eq!((conflicts.len(), p.list_conflicts().await.len()), (2, 0));
+        });
+    }
 }

@@ -152,3 +152,27 @@ fn merge_splits_a_directory_whose_names_have_one_long_prefix() {
         assert!(reader.get_attributes(directory).await.unwrap().is_split);
     });
 }
+
+#[test]
+#[ignore = "creates 300,000 files"]
+fn directory_that_exceeds_one_log_entry_is_split() {
+    const SESSION_COUNT: usize = 100;
+    const FILE_COUNT: usize = 300_000;
+    Simulation::run(6, async |simulation| {
+        let cluster = start_cluster(simulation, 1, FILE_COUNT as u64).await;
+        let session = Session::open(&cluster, 0);
+        let directory = session.make_directory(Inode::ROOT, "d").await.unwrap();
+        let create_part = async |index| {
+            let session = Session::open(&cluster, 0);
+            for number in (index..FILE_COUNT).step_by(SESSION_COUNT) {
+                session.create_file(directory, &format!("{number:x<250}"), "").await.unwrap();
+            }
+        };
+        futures_util::future::join_all((0..SESSION_COUNT).map(create_part)).await;
+        assert!(!session.get_attributes(directory).await.unwrap().is_split);
+        session.create_file(directory, "last", "").await.unwrap();
+        simulation.sleep(Duration::from_secs(30)).await;
+        assert!(session.get_attributes(directory).await.unwrap().is_split);
+        assert_eq!(session.list_directory(directory).await.unwrap().len(), FILE_COUNT + 1);
+    });
+}

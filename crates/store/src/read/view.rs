@@ -6,6 +6,7 @@
 use std::time::Duration;
 
 use bytes::Bytes;
+use pandofs_storage::{KeyRange, ScanLimit};
 use pandofs_transport::ShardId;
 
 use super::Reads;
@@ -55,6 +56,12 @@ impl<'a> ReadView<'a> {
     pub fn scan(&mut self, lock: LockId, prefix: &[u8]) -> Result<Vec<Row>, Interrupt> {
         self.check_lock(lock)?;
         Ok(scan_prefix(&self.leader.table, prefix))
+    }
+
+    /// The first `row_count` rows of `range`.
+    pub fn scan_range(&mut self, lock: LockId, range: &KeyRange, row_count: usize) -> Result<Vec<Row>, Interrupt> {
+        self.check_lock(lock)?;
+        Ok(self.leader.table.scan(range, ScanLimit::with_row_count(row_count)))
     }
 
     /// If this succeeds, the rows of `key` can be read without an interrupt, and change only after `key` is recalled.

@@ -1,7 +1,7 @@
 //! The access, location and number of conflict copies.
 
 use pandofs_crdt::MAX_INHERITING_COPY_COUNT;
-use pandofs_protocol::{Call, Inode, XattrMode};
+use pandofs_protocol::{Call, ConflictKind, Inode, XattrMode};
 use pandofs_transport::SiteId;
 
 use crate::large_records::add_versions;
@@ -87,9 +87,13 @@ fn racing_link_saves_a_deleted_version_of_a_file_with_many_links() {
             isolate_sites(&cluster.simulation);
             r.write_file(file, "racing").await.unwrap();
             p.write_file(file, "saved").await.unwrap();
-            cluster.pull_operations(SiteId(1), &[SiteId(0)]).await;
+            while q.get_attributes(file).await.unwrap().size == 0 {
+                cluster.pull_operations(SiteId(1), &[SiteId(0)]).await;
+            }
             q.remove(ROOT, "f", false).await.unwrap();
-            cluster.pull_operations(SiteId(2), &[SiteId(0), SiteId(1)]).await;
+            while r.list_conflicts().await.iter().all(|conflict| conflict.kind != ConflictKind::Revived) {
+                cluster.pull_operations(SiteId(2), &[SiteId(0), SiteId(1)]).await;
+            }
             for (session, prefix, link_count) in [(&r, "hiding", hiding_count), (&p, "saving", saving_count)] {
                 for index in 0..link_count {
                     session.link(file, ROOT, &format!("{prefix}-{index}")).await.unwrap();
@@ -97,7 +101,9 @@ fn racing_link_saves_a_deleted_version_of_a_file_with_many_links() {
             }
             r.write_file(file, "again").await.unwrap();
             if saving_count == 1 {
-                cluster.pull_operations(SiteId(2), &[SiteId(0)]).await;
+                while r.look_up(ROOT, "saving-0").await.is_err() {
+                    cluster.pull_operations(SiteId(2), &[SiteId(0)]).await;
+                }
                 r.remove(ROOT, "saving-0", false).await.unwrap();
             }
             merge_sites(cluster).await;

@@ -8,5 +8,5 @@ Model testers noted these from reading the code, or saw them once. Each still ha
 | Commands | `ok-to-stop` and `accept-loss` do not check the cluster file |
 | Commands | `status` reports no leader if only its own machine cannot reach it |
 | Checkers | No history covers permissions, the loss of a site, or full and corrupt disks |
-| Checkers | One history had refusals only after 19.6 s in a split site, and one `ESTALE` from `open` of a conflict copy |
+| Checkers | One history had refusals only after 19.6 s in a split site |
 | Checkers | A write with a quorum took 8.9 s under link faults, with a debug build |

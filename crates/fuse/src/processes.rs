@@ -81,7 +81,8 @@ impl Processes {
 
     /// Whether `caller` can have the descriptors of `opener`. After the exit of that, its descendants have another parent.
     fn may_inherit(&self, caller: ThreadId, opener: ThreadId) -> bool {
-        self.get_current_lineage(opener).is_none() || self.is_descendant(caller, opener)
+        let process = self.get_lineage(opener).and_then(|lineage| self.get_current_lineage(ThreadId(lineage[0])));
+        process.is_none() || self.is_descendant(caller, opener)
     }
 
     /// The threads whose stores to a mapping of `node` `caller` can know of.
@@ -92,7 +93,7 @@ impl Processes {
             Vec::from_iter(openers.filter(|&opener| handles.len() > 1 || self.may_inherit(caller, opener)));
         // A mapping is inherited only by descendants, and a descriptor usually is.
         threads = list_descendants(threads);
-        threads.extend((!threads.is_empty() && caller != ThreadId::UNKNOWN).then_some(caller));
+        threads.extend((caller != ThreadId::UNKNOWN).then_some(caller));
         threads
     }
 }

@@ -102,6 +102,10 @@ pub enum Request {
     ConfirmAudit {
         incarnation: u64,
     },
+    /// Fails with [`ChunkError::NoQuorum`] if all other replicas of `chunk` are overdue at this node.
+    CheckPeers {
+        chunk: ChunkId,
+    },
 }
 
 impl Request {

@@ -375,7 +375,8 @@ impl Replicas {
                 Purpose::Shipping { .. } => Either::Left(self.rpc.wait_until_overdue_for_shipping(node)),
                 Purpose::Commit | Purpose::Read | Purpose::Prefetch => Either::Right(self.rpc.wait_until_overdue(node)),
             });
-            match select(&mut call, overdue).await {
+            let isolation = pin!(self.wait_until_isolated(node, batch[0].chunk));
+            match select(&mut call, select(overdue, isolation)).await {
                 Either::Left((Err(Unreachable), _)) => fallback.await,
                 Either::Left((Ok(Err(ChunkError::NoQuorum)), _)) => {
                     self.rpc.record_quorum_failure(node);
@@ -386,6 +387,27 @@ impl Replicas {
             }
         };
         batches.into_iter().map(ensure_batch).collect::<FuturesUnordered<_>>().try_collect().await
+    }
+
+    /// Completes when `node` says that it hears no other replica of `chunk`. It would itself give up only after many seconds.
+    async fn wait_until_isolated(&self, node: NodeId, chunk: ChunkId) {
+        let (mut interval, request) = (HEDGE_DELAY, Request::CheckPeers { chunk });
+        loop {
+            self.runtime.sleep(interval).await;
+            if let Some((Reply::Failed(ChunkError::NoQuorum), _)) = Box::pin(self.send_query(node, &request)).await {
+                return self.rpc.record_quorum_failure(node);
+            }
+            interval = RECONNECT_TIMEOUT.min(2 * interval);
+        }
+    }
+
+    pub fn check_peers(&self, chunk: &ChunkId) -> Result<(), ChunkError> {
+        let nodes = place_chunk(&self.membership, self.site, chunk).into_iter();
+        if nodes.filter(|&node| !self.rpc.check_overdue(node)).count() < QUORUM {
+            Err(ChunkError::NoQuorum)
+        } else {
+            Ok(())
+        }
     }
 
     /// Any node can serve the request, but only coordinators keep a chunk from crossing the WAN twice.

@@ -3,9 +3,9 @@
 use std::rc::Rc;
 use std::time::Duration;
 
-use futures_util::future::join_all;
-use pandofs_client::{Client, Credentials, Inode, NamespaceError};
-use pandofs_runtime_sim::{Endpoint, Simulation};
+use futures_util::future::{join, join_all};
+use pandofs_client::{Client, Credentials, Inode, NamespaceError, OpenOptions};
+use pandofs_runtime_sim::{Endpoint, Simulation, select_seeds};
 use pandofs_server::{NodeOptions, SimulatedCluster};
 use pandofs_transport::{Layout, NodeId, SiteId};
 
@@ -63,6 +63,39 @@ fn a_leader_whose_log_writes_take_under_three_seconds_delays_no_call() {
             cluster.get_process(get_node(index)).set_blocking_delay(SECOND * 29 / 10);
             let longest = create_files(simulation, &create_client(&cluster, SITE), 300).await;
             assert!(longest < SECOND, "a call took {longest:?}");
+        });
+    }
+}
+
+#[test]
+fn appends_avoid_a_chunk_coordinator_that_reaches_only_clients_and_another_site() {
+    for seed in select_seeds(0..3) {
+        Simulation::run(seed, async |simulation| {
+            let layout = Layout::create_uniform(&["austin", "munich"], 3, 6);
+            let cluster = SimulatedCluster::start(simulation, layout, NodeOptions::default()).await;
+            let (end, index) = (simulation.get_time() + 40 * SECOND, seed as u16 % 3);
+            let run_writer = async |writer_index: u8| {
+                let (client, name) = (create_client(&cluster, SITE), [b'a' + writer_index]);
+                client.write_file(&name, &name.repeat(100_000)).await.unwrap();
+                let (inode, mut longest) = (client.resolve_path(&name).await.unwrap(), Duration::ZERO);
+                while simulation.get_time() < end {
+                    let start = simulation.get_time();
+                    let file = client.open_file(inode, OpenOptions::READ_WRITE).await.unwrap();
+                    file.append(&start.as_nanos().to_le_bytes().repeat(400)).await.unwrap();
+                    file.close().await.unwrap();
+                    longest = longest.max(simulation.get_time() - start);
+                    simulation.sleep(SECOND / 4).await;
+                }
+                longest
+            };
+            let cut_links = async {
+                simulation.sleep(2 * SECOND).await;
+                [1, 2]
+                    .into_iter()
+                    .for_each(|offset| simulation.cut_link(get_node(index), get_node((index + offset) % 3)));
+            };
+            let longest = join(join_all((0..6).map(run_writer)), cut_links).await.0.into_iter().max().unwrap();
+            assert!(longest < 2 * SECOND, "an append took {longest:?}");
         });
     }
 }

@@ -183,7 +183,7 @@ impl ChunkServer {
             Request::Put { chunks, .. } => is_valid_batch(chunks),
             Request::Wan(request) => request.is_valid(self.layout.sites.len()),
             Request::Read { chunk, range } => chunk.is_valid() && chunk.is_aligned_range(range),
-            Request::Copy { chunk, .. } => chunk.is_valid(),
+            Request::Copy { chunk, .. } | Request::CheckPeers { chunk } => chunk.is_valid(),
             Request::Probe { chunks, .. } => chunks.len() <= MAX_BATCH_LENGTH && chunks.iter().all(ChunkId::is_valid),
             Request::Ensure { subtrees, purpose, .. } => {
                 let max_height = if purpose.is_read() { 0 } else { MAX_HEIGHT };
@@ -225,6 +225,7 @@ impl ChunkServer {
         let to_reply = |result: Result<(), ChunkError>| result.map_or_else(Reply::Failed, |()| Reply::Done);
         let reply = match request {
             Request::Ping => Reply::Done,
+            Request::CheckPeers { chunk } => to_reply(self.replicas.check_peers(&chunk)),
             Request::GetUsage => {
                 self.store.get_usage().await.map_or(Reply::Failed(ChunkError::Unavailable), Reply::Usage)
             }

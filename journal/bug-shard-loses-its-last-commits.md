@@ -27,3 +27,4 @@ several shards. Throughput was not measured.
 
 The changed schedule made `sustained_overload_costs_latency_instead_of_lag` fail. It required over 180 admitted calls a second while a site works off the
 backlog of the warm-up, and gave 174 to 190 on 8 seeds with the fix, and 174 to 189 on 11 seeds without it. It now requires 90% of the merge capacity, and measures 98%.
+`sustained_overload_admits_calls_near_the_merge_capacity` requires over 200 admitted calls a second, both in the first 20 s and in the next 15 s.

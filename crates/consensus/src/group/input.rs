@@ -13,6 +13,7 @@ impl Group {
         (self.disk_state, self.write_ticks) = (disk_state, write_ticks);
         self.query_peers();
         self.continue_verification();
+        self.unreplicated_ticks += 1;
         self.tick_election();
         self.tick_followers();
         self.tick_leadership();
@@ -98,6 +99,9 @@ impl Group {
                 return;
             }
             Body::Heartbeat { replicated_index, committed, .. } => {
+                if replicated_index > self.replicated_index || replicated_index >= last_index {
+                    self.unreplicated_ticks = 0;
+                }
                 self.replicated_index = replicated_index;
                 if let Some(committed) = committed.filter(|committed| term >= self.raft.term && committed.is_valid()) {
                     self.is_rebuilding &= self.get_last_entry() < committed;

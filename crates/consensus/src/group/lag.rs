@@ -1,11 +1,11 @@
 //! How far a follower is behind its leader's commits, in time.
 
 /// A follower *lags* if it takes longer than this to store the entries that were committed at one time.
-const MAX_LAG_TICKS: usize = 20;
+pub const MAX_LAG_TICKS: usize = 20;
 /// A learner can take this many of its log writes in addition.
 const LEARNER_WRITE_COUNT: usize = 3;
 /// Exceeds the checkpoint at the end of a snapshot.
-const STALL_TICKS: usize = 300;
+pub const STALL_TICKS: usize = 300;
 
 #[derive(Default)]
 pub struct Lag {

@@ -135,6 +135,8 @@ pub struct Group {
     checkpointing_index: Option<u64>,
     /// The last value that a leader reported.
     replicated_index: u64,
+    /// How long `replicated_index` has been behind this log without advancing.
+    unreplicated_ticks: usize,
     pub is_fetching: bool,
 }
 
@@ -234,6 +236,7 @@ impl Group {
             checkpointed_index: applied.index,
             checkpointing_index: None,
             replicated_index: 0,
+            unreplicated_ticks: 0,
             is_fetching: false,
         };
         if state.commit_index > group.get_last_entry().index {

@@ -9,6 +9,7 @@ use pandofs_transport::ShardId;
 use serde::{Deserialize, Serialize};
 
 use super::Group;
+use super::lag::{MAX_LAG_TICKS, STALL_TICKS};
 use crate::ConsensusError;
 use crate::message::EntryId;
 use crate::wal::{Record, Wal};
@@ -82,11 +83,11 @@ impl Group {
     /// needs. No entries before `first_segment` are kept for an unreachable follower, and none before
     /// `first_catch_up_segment` for a reachable one.
     pub fn trim_log(&mut self, first_segment: u64, first_catch_up_segment: u64) -> Option<u64> {
-        let log = self.get_log();
+        let (log, fetched_index) = (self.get_log(), self.get_reachable_replicated_index());
+        let catch_up_index = self.find_failover_index().map_or(fetched_index, |index| index.min(fetched_index));
         let last_index = (self.checkpointed_index.min(self.raft.raft_log.persisted))
             .min(self.get_replicated_index().max(log.find_last_index_before(first_segment)))
-            .min(self.get_reachable_replicated_index().max(log.find_last_index_before(first_catch_up_segment)));
-        let fetched_index = self.get_reachable_replicated_index();
+            .min(catch_up_index.max(log.find_last_index_before(first_catch_up_segment)));
         let is_predecessor = self.is_predecessor();
         let log = self.raft.mut_store();
         log.trim_entries(last_index);
@@ -94,6 +95,13 @@ impl Group {
             log.release_fetched_entries(fetched_index);
         }
         log.get_segment(log.get_base_index() + 1)
+    }
+
+    /// The last index that the other follower has, if it keeps up. After a failover it gets the rest from this replica.
+    fn find_failover_index(&self) -> Option<u64> {
+        let has_leader = self.is_leading() || self.list_peer_ids().any(|id| id == self.raft.leader_id);
+        let max_ticks = if has_leader { MAX_LAG_TICKS } else { STALL_TICKS };
+        (self.unreplicated_ticks <= max_ticks).then_some(self.replicated_index)
     }
 
     /// Drops the data of applied entries that no follower needs, and of others beyond `byte_count`.

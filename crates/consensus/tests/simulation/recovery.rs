@@ -350,3 +350,20 @@ fn a_leader_whose_checkpoint_blocks_hands_over_before_its_write_buffer_is_full()
         cluster.check_convergence().await;
     });
 }
+
+#[test]
+fn a_follower_that_was_briefly_behind_needs_no_snapshot_after_a_failover() {
+    for seed in 0..5 {
+        Simulation::run(seed, async |simulation| {
+            let mut cluster = Cluster::start(simulation, create_tiny_options()).await;
+            let leader = (0..3).find(|&index| cluster.get_group_status(index).is_leading).unwrap();
+            let follower = (leader + 1) % 3;
+            simulation.isolate_node(get_node_id(follower));
+            cluster.run_load(2000, from_millis(400)).await;
+            cluster.kill_node(leader);
+            simulation.heal_network();
+            cluster.run_load(100, from_millis(3000)).await;
+            assert_eq!(cluster.get_status(follower).installed_snapshot_count, 0);
+        });
+    }
+}

@@ -61,6 +61,24 @@ fn sustained_overload_costs_latency_instead_of_lag() {
 }
 
 #[test]
+fn sustained_overload_admits_calls_near_the_merge_capacity() {
+    Simulation::run(0, async |simulation| {
+        let cluster = Cluster::start(simulation, 3);
+        let clients = create_clients(&cluster, &SITES, FLOOD);
+        // Until then, a site admits less in order to merge the backlog of the first second.
+        run_load(simulation, &clients, 20 * SECOND).await;
+        let count_calls = || clients.iter().map(|client| client.transfer_count.get()).sum::<u64>();
+        let earlier_count = count_calls();
+        run_load(simulation, &clients, 15 * SECOND).await;
+        wait_for_replication(&cluster.administrator, &SITES, &SITES, 4 * SECOND).await.unwrap();
+        for rate in [earlier_count / 20, (count_calls() - earlier_count) / 15] {
+            let rate_per_site = rate / SITES.len() as u64;
+            assert!(rate_per_site > 200, "{rate_per_site} calls/s leave merge capacity unused");
+        }
+    });
+}
+
+#[test]
 fn a_site_that_loses_its_backlog_does_not_keep_the_others_behind() {
     Simulation::run(0, async |simulation| {
         let cluster = Cluster::start(simulation, 3);

@@ -60,6 +60,7 @@ mod slots;
 mod tokens;
 mod truncation;
 mod truncation_mark;
+mod unfinished_rewrites;
 
 pub use cache::{LeasePolicy, RecallHandler};
 pub use cancellation::Cancellation;

@@ -5,10 +5,8 @@
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
-use std::time::Duration;
 
 use bytes::Bytes;
-use futures_util::future::OptionFuture;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use pandofs_chunks::Manifest;
 use pandofs_progress::Retirement;
@@ -20,12 +18,11 @@ use crate::displacements::{DirectoryPath, History, ignore_inaccessible};
 use crate::fallback::Fallback;
 use crate::incomplete_files::{IncompleteFile, join_path};
 use crate::lost_files::{FILE_CONCURRENCY, RecoveryError, append_suffix};
+use crate::unfinished_rewrites::REWRITE_NANOSECONDS;
 use crate::{AccessMask, AttributeChanges, Client, Error, FileKind, Inode};
 
 /// The former directories may have been private.
 const DIRECTORY_MODE: u16 = 0o700;
-/// The time for which sites keep a version whose rewrite can be under way.
-const REWRITE_TIME: Duration = Duration::from_secs(30);
 
 struct Candidate<'a> {
     inode: Inode,
@@ -78,8 +75,18 @@ impl Client {
         }
         candidates.retain(|each| !restored_occupants.contains(&(each.inode, each.version.timestamp)));
 
-        let paths = stream::iter(&candidates)
-            .map(|candidate| self.find_former_path(candidate, restored.get(&candidate.inode), &history));
+        let departures =
+            candidates.iter().filter(|each| !each.precedes_loss).flat_map(|each| history.list_departures(each.inode));
+        let names = BTreeSet::from_iter(departures.map(|departure| departure.location.name.clone()));
+        let mut name_history = History::default();
+        name_history.load_names(site_clients, &Vec::from_iter(names)).await?;
+        let paths = stream::iter(&candidates).map(async |candidate| {
+            let restored = restored.get(&candidate.inode);
+            let is_needed = candidate.precedes_loss
+                || restored.is_none()
+                    && self.has_smaller_successor(candidate.inode, candidate.version, &history, &name_history).await?;
+            if is_needed { self.find_former_path(candidate, restored, &history).await } else { Ok(None) }
+        });
         let paths: Vec<_> = paths.buffered(FILE_CONCURRENCY).try_collect().await?;
         let mut directories = BTreeMap::<Bytes, Vec<_>>::new();
         for (candidate, path) in candidates.iter().zip(paths) {
@@ -177,7 +184,7 @@ impl Client {
                 } else {
                     complete.push(Candidate { precedes_loss: true, ..candidate });
                 }
-            } else if !is_lost && cut.saturating_sub(candidate.displaced_at) < REWRITE_TIME.as_nanos() as u64 {
+            } else if !is_lost && cut.saturating_sub(candidate.displaced_at) < REWRITE_NANOSECONDS {
                 complete.push(candidate);
             }
         }
@@ -192,7 +199,7 @@ impl Client {
         restored: Option<&Vec<&Manifest>>,
         history: &History,
     ) -> Result<Option<(Bytes, Bytes)>, Error> {
-        let &Candidate { inode, version, displaced_at, precedes_loss } = candidate;
+        let &Candidate { inode, version, displaced_at, .. } = candidate;
         let mut current = None;
         if restored.is_none() {
             let file = ignore_inaccessible(self.fetch_file(inode, AccessMask::READ, false).await)?;
@@ -217,24 +224,7 @@ impl Client {
         let mut ancestors = ignore_inaccessible(self.get_path(start).await)?.unwrap_or_default();
         ancestors.extend(components);
         ancestors.truncate(MAX_DIRECTORY_DEPTH - 2);
-        let is_needed = precedes_loss
-            || restored.is_none() && self.has_smaller_successor(&join_path(&ancestors, &name), &earlier).await?;
-        Ok(is_needed.then(|| (join_path(&ancestors, b""), name)))
-    }
-
-    async fn has_smaller_successor(&self, path: &[u8], earlier: &Manifest) -> Result<bool, Error> {
-        let (mut inode, mut kind) = (Inode::ROOT, FileKind::Directory);
-        for name in path.split(|&byte| byte == b'/').filter(|name| !name.is_empty()) {
-            let lookup = OptionFuture::from((kind == FileKind::Directory).then(|| self.lookup_entry(inode, name)));
-            let Some(entry) = ignore_inaccessible(lookup.await.transpose())?.flatten() else { return Ok(false) };
-            (inode, kind) = (entry.inode, entry.kind);
-        }
-        if kind == FileKind::Regular
-            && let Some(file) = ignore_inaccessible(self.fetch_file(inode, AccessMask::READ, false).await)?
-        {
-            return Ok(Manifest::decode(file.content.manifest)?.get_allocated_bytes() < earlier.get_allocated_bytes());
-        }
-        Ok(false)
+        Ok(Some((join_path(&ancestors, b""), name)))
     }
 
     async fn create_lost_and_found(&self, site: SiteId) -> Result<String, RecoveryError> {

@@ -18,7 +18,8 @@ soon as the deleted version had arrived failed the test of `cp f f.1; rm f`, so 
 
 Rejected on paper: fetching deleted versions for a `sync` that starts after the deletion. It would undo the fix of `sync_waits_for_later_file`.
 
-**Cost.** Temporary files cross the link, for up to 30 s each. Where they outrun it, a barrier ships those of 30 s, and the lag is longer by that transfer.
+**Cost.** Temporary files cross the link, for up to 30 s each. The first version caused two regressions: [one](bug-scratch-files-delay-live-data.md) of the lag, and
+[one](bug-second-sync-passes-with-fragment.md) of `sync`.
 
 **Tests.** `the_lag_covers_a_version_that_was_deleted_or_truncated_for_a_rewrite`, `a_deleted_file_leaves_the_lag_after_the_retention_time_without_its_data`;
 the case `lag_omits_rewritten_file`.

@@ -16,6 +16,7 @@ pub enum Priority {
     MediumFile,
     LargeFile,
     HugeFile,
+    DeletedFile,
 }
 
 impl Priority {

@@ -32,12 +32,18 @@ impl FileData {
 }
 
 impl AttachmentData for FileData {
-    fn fetch_attachment(&self, source: SiteId, descriptor: Bytes) -> LocalBoxFuture<'static, Result<(), FetchError>> {
+    fn fetch_attachment(
+        &self,
+        source: SiteId,
+        descriptor: Bytes,
+        is_deleted: bool,
+    ) -> LocalBoxFuture<'static, Result<(), FetchError>> {
         let chunks = self.chunks.clone();
         chunks.raise_epoch(self.state.store.upgrade().map_or(0, |store| store.attachments.get_epoch()));
         Box::pin(async move {
             let manifest = Manifest::decode(descriptor).map_err(|_| FetchError::Unavailable)?;
-            let priority = Priority::for_version(manifest.get_allocated_bytes());
+            let priority =
+                if is_deleted { Priority::DeletedFile } else { Priority::for_version(manifest.get_allocated_bytes()) };
             chunks.ensure_content_local(&manifest, source, priority).await.map_err(|error| match error {
                 ChunkError::NoSpace => FetchError::NoSpace,
                 _ => FetchError::Unavailable,
@@ -71,12 +77,20 @@ impl AttachmentData for FileData {
                 ReplacementKind::Rename
             }
             Change::File(FileChange::Unlink { tombstone, .. }) => {
-                let Location { parent, name } = &tombstone.link.location;
-                ReplacementKind::Discard { path_id: NameHash::compute(name).0 ^ parent.0.reverse_bits() }
+                ReplacementKind::Discard { path_id: compute_path_id(&tombstone.link.location) }
             }
             _ => return None,
         };
         Some((id, kind))
+    }
+
+    fn identify_new_path(&self, payload: &[u8]) -> Option<u64> {
+        match peek_operation(payload)?.change {
+            Change::File(FileChange::Create { location, .. } | FileChange::Link { location, .. }) => {
+                Some(compute_path_id(&location))
+            }
+            _ => None,
+        }
     }
 
     fn identify_row(&self, key: &[u8]) -> Option<Subject> {
@@ -116,6 +130,10 @@ impl AttachmentData for FileData {
         let (chunks, manifest) = (self.chunks.clone(), Manifest::decode(descriptor));
         Box::pin(async move { async { chunks.is_content_lost(&manifest?, &[site]).await }.await.ok() })
     }
+}
+
+fn compute_path_id(Location { parent, name }: &Location) -> u64 {
+    NameHash::compute(name).0 ^ parent.0.reverse_bits()
 }
 
 /// Hidden versions count, like deleted files until they are purged, because a concurrent rename can reveal them. Those

@@ -566,3 +566,41 @@ fn sync_does_not_wait_for_the_version_of_a_third_site_that_its_origin_has_rename
         assert!(fixture.create_client(MUNICH).read_file(b"kept").await.unwrap() == content);
     });
 }
+
+#[test]
+fn temporary_files_that_outrun_the_link_delay_no_live_file_and_leave_the_lag_bounded() {
+    run_test(21, async |fixture| {
+        let (simulation, austin) = (&fixture.cluster.simulation, fixture.create_client(AUSTIN));
+        simulation.set_wan_bandwidth(Some(LINK_MBIT));
+        let content = fixture.generate_bytes(2 * MIB);
+        for index in 0..300 {
+            let name = index.to_string().into_bytes();
+            austin.write_file(&name, &fixture.generate_bytes(2 * MIB)).await.unwrap();
+            simulation.sleep(Duration::from_millis(500)).await;
+            austin.remove_file(Inode::ROOT, &name).await.unwrap();
+            let age = fixture.get_data_age().await;
+            assert!(age < Duration::from_secs(75), "age={age:?}");
+            if index == 260 {
+                austin.write_file(b"result", &content).await.unwrap();
+            }
+        }
+        simulation.cut_link(AUSTIN, MUNICH);
+        assert!(fixture.create_client(MUNICH).read_file(b"result").await.unwrap() == content);
+    });
+}
+
+#[test]
+fn a_version_whose_rewrite_has_started_is_fetched_however_long_that_takes() {
+    for method in [SaveMethod::Unlink, SaveMethod::Truncate] {
+        run_test(22, async |fixture| {
+            let (simulation, austin) = (&fixture.cluster.simulation, fixture.create_client(AUSTIN));
+            simulation.set_wan_bandwidth(Some(LINK_MBIT));
+            austin.write_file(b"f", &fixture.generate_bytes(4 * FILE_BYTES)).await.unwrap();
+            method.save_file(&austin, &fixture.generate_bytes(100_000)).await;
+            while !fixture.get_data_age().await.is_zero() {
+                simulation.sleep(Duration::from_secs(1)).await;
+            }
+            assert!(get_received_bytes(&fixture).await >= 4 * FILE_BYTES as u64, "{method:?}");
+        });
+    }
+}

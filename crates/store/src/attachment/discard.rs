@@ -16,11 +16,13 @@ const MAX_SHRINK_FACTOR: u64 = 2;
 /// Why a version is fetched although the rows no longer have it.
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum FetchReason {
-    /// It is discarded, and its lifetime has not ended.
+    /// It is discarded, and its lifetime has not ended. It is needed only if a rewrite starts.
+    Deletion,
+    /// Like `Deletion`, but it is needed.
     Rewrite,
     /// It was current at the awaited position.
     Sync,
-    /// Its lifetime contains a barrier, or the scan has yet to find its replacement.
+    /// Its lifetime contains a barrier, its rewrite outlasts the retention time, or the scan has yet to find its replacement.
     Barrier,
 }
 
@@ -39,6 +41,10 @@ pub(super) struct DiscardedVersions {
 impl DiscardedVersions {
     pub fn has_gap(&self) -> bool {
         !self.gaps.is_empty()
+    }
+
+    pub fn has_only_deletions(&self) -> bool {
+        self.imported.is_empty() && self.fetched.iter().all(|(_, reason, _)| *reason == FetchReason::Deletion)
     }
 
     pub fn list_fetched_versions(&self) -> impl Iterator<Item = &NeededVersion> + Clone {
@@ -75,12 +81,16 @@ impl Fetcher {
             if needed.iter().any(|version| (version.writer, version.timestamp) == (self.origin, start)) {
                 continue;
             }
-            let Lifetime { replaced_at, mut end, .. } = queue.lifetimes.find_lifetime((id, start)).unwrap_or_default();
+            let Lifetime { replaced_at, mut end, is_expired, mut is_rewritten, .. } =
+                queue.lifetimes.find_lifetime((id, start)).unwrap_or_default();
             // Another site that has replaced it can have relied on all writes of the origin up to `gap_end`.
             let (is_replaced_by_origin, replaced_by) =
                 (replaced_at.is_some() || !is_scan_complete, replaced_at.unwrap_or(gap_end));
-            if gaps.awaited_position >= Some(replaced_by) {
-                end = Some(replaced_by);
+            // Another shard can have rewritten its path, so the gap ends this early only for a barrier.
+            let is_deletion_final =
+                is_expired && !is_rewritten && end.is_some_and(|end| gaps.has_barrier(&(replaced_by..end)));
+            if is_deletion_final || gaps.awaited_position >= Some(replaced_by) {
+                (end, is_rewritten) = (Some(replaced_by), false);
             }
             let has_substitute = !queue.lifetimes.is_removed((id, start))
                 && item.byte_count <= needed_bytes.saturating_mul(MAX_SHRINK_FACTOR);
@@ -89,11 +99,13 @@ impl Fetcher {
             let reason = if self.get_final_cut().is_some() {
                 None
             } else if replaced_at.is_some() && end.is_none() {
-                Some(FetchReason::Rewrite)
+                let is_needed = is_rewritten || gaps.has_exempt_position(start..replaced_by);
+                Some(if is_needed { FetchReason::Rewrite } else { FetchReason::Deletion })
             } else if is_replaced_by_origin && is_awaited {
                 Some(FetchReason::Sync)
             } else {
-                (gaps.has_barrier(&gap) || is_replaced_by_origin && end.is_none()).then_some(FetchReason::Barrier)
+                (gaps.has_barrier(&gap) || is_expired && is_rewritten || is_replaced_by_origin && end.is_none())
+                    .then_some(FetchReason::Barrier)
             };
             match reason {
                 Some(reason) => discarded
@@ -112,7 +124,7 @@ impl Fetcher {
         let EntryKey::Subject(id) = key else { return };
         let mut gaps = self.get_progress().gaps.borrow_mut();
         for item in queue.get_entry(key).items.iter().take_while(|item| item.timestamp <= through) {
-            if let Some(Lifetime { start, replaced_at: Some(replaced_at), end: None }) =
+            if let Some(Lifetime { start, replaced_at: Some(replaced_at), end: None, .. }) =
                 queue.lifetimes.find_lifetime((id, item.timestamp))
                 && !gaps.has_exempt_position(start..replaced_at)
             {
@@ -141,7 +153,7 @@ impl Fetcher {
     /// Fetches those of `versions` that the origin still holds. After `None` the caller tries again.
     pub async fn fetch_obtainable_versions(&self, versions: &[NeededVersion]) -> Option<()> {
         for version in versions {
-            if !self.fetch_versions(slice::from_ref(version)).await {
+            if !self.fetch_versions(slice::from_ref(version), false).await {
                 self.is_missing_at_origin(version.descriptor.clone()).await.then_some(())?;
             }
         }
@@ -155,11 +167,11 @@ impl Fetcher {
         for (version, reason, gap) in &discarded.fetched {
             let has_peer_passed =
                 self.leader.streams.directive.borrow().peer_complete.get(self.origin) >= version.timestamp;
-            if !self.fetch_versions(slice::from_ref(version)).await {
+            if !self.fetch_versions(slice::from_ref(version), *reason == FetchReason::Deletion).await {
                 let is_missing = || self.data.is_attachment_missing(version.descriptor.clone(), self.origin);
                 // A site that is full, or whose relay has skipped the version, abandons a barrier but no awaited position.
                 let may_skip = match reason {
-                    FetchReason::Rewrite => false,
+                    FetchReason::Deletion | FetchReason::Rewrite => false,
                     FetchReason::Sync => is_missing().await == Some(true),
                     FetchReason::Barrier => {
                         self.get_progress().is_out_of_space(self.leader.runtime.get_monotonic_time())

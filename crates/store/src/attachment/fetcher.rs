@@ -82,8 +82,14 @@ impl Plan {
             |version: &NeededVersion| self.list_fetched_versions().any(|each| each.descriptor == version.descriptor);
         may_abandon && !versions.any(is_needed)
             || self.list_fetched_versions().next().is_none()
+            || self.is_optional() != running_plan.is_some_and(Plan::is_optional)
             || self.discarded.list_fetched_versions().next().is_none()
                 && running_plan.is_some_and(|running| !running.discarded.list_fetched_versions().all(is_needed))
+    }
+
+    /// Whether it has the lowest priority, and so takes no slot.
+    fn is_optional(&self) -> bool {
+        self.versions.is_empty() && self.discarded.has_only_deletions()
     }
 
     fn find_class_index(&self) -> usize {
@@ -223,6 +229,7 @@ impl Fetcher {
             probe!("store.dead_attachment_skipped");
             self.get_progress().skipped.update(|skipped| skipped.max(plan.through));
         }
+        let _slot = (!plan.is_optional()).then_some(slot);
         let fetch = self.execute_plan(&plan);
         match self
             .fetch_unless_replaced(class, key, plan.list_fetched_versions(), Some(&plan), fetch, may_abandon)
@@ -239,7 +246,7 @@ impl Fetcher {
         let Some(mut gaps) = Box::pin(self.fetch_discarded_versions(&plan.discarded)).await else { return false };
         let mut is_fetched = false;
         for versions in [&plan.versions].into_iter().chain(&plan.alternative) {
-            is_fetched = is_fetched || self.fetch_versions(versions).await;
+            is_fetched = is_fetched || self.fetch_versions(versions, false).await;
         }
         if !is_fetched {
             if plan.purge_gap.is_none() || Box::pin(self.fetch_obtainable_versions(&plan.versions)).await.is_none() {
@@ -272,7 +279,7 @@ impl Fetcher {
             return Attempt::Postponed;
         }
         let (descriptor, versions) = (newest.descriptor.clone(), [newest]);
-        let fetch = self.fetch_versions(&versions);
+        let fetch = self.fetch_versions(&versions, false);
         let Some(is_fetched) = self.fetch_unless_replaced(class, key, versions.iter(), None, fetch, may_abandon).await
         else {
             return Attempt::Abandoned;
@@ -444,10 +451,10 @@ impl Fetcher {
         }
     }
 
-    pub async fn fetch_versions(&self, versions: &[NeededVersion]) -> bool {
+    pub async fn fetch_versions(&self, versions: &[NeededVersion], is_deleted: bool) -> bool {
         let fetch_version = |version: &NeededVersion| {
             let source = if version.writer == self.store.site { self.origin } else { version.writer };
-            self.data.fetch_attachment(source, version.descriptor.clone())
+            self.data.fetch_attachment(source, version.descriptor.clone(), is_deleted)
         };
         let result = try_join_all(versions.iter().map(fetch_version)).await;
         if result == Err(FetchError::NoSpace) {

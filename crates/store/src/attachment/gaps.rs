@@ -99,13 +99,13 @@ pub(crate) struct GapTracker {
 
 impl GapTracker {
     /// The complete position of `origin`. By `reports`, all shards have fetched or skipped its data up to `fetched`. `now` is
-    /// the current timestamp.
+    /// the current timestamp. Up to `catch_up_end`, no version waits for the end of its retention time.
     pub fn compute_complete<'a>(
         &mut self,
         origin: SiteId,
         fetched: u64,
         reports: impl Iterator<Item = &'a FetchReport>,
-        now: u64,
+        (catch_up_end, now): (u64, u64),
     ) -> u64 {
         let gaps = reports.flat_map(|report| &report.gaps).filter(|(site, _)| *site == origin);
         let mut gaps = Vec::from_iter(gaps.map(|(_, gap)| gap));
@@ -116,9 +116,9 @@ impl GapTracker {
         let phase = match self.phases.remove(&origin) {
             _ if complete == fetched => return complete,
             Some(Phase::CatchingUp(end)) if fetched >= end => Phase::Barrier(now + BARRIER_MARGIN.as_nanos() as u64),
-            Some(Phase::Barrier(barrier)) if !is_pending(barrier) => Phase::CatchingUp(now),
+            Some(Phase::Barrier(barrier)) if !is_pending(barrier) => Phase::CatchingUp(catch_up_end),
             Some(phase) => phase,
-            None => Phase::CatchingUp(now),
+            None => Phase::CatchingUp(catch_up_end),
         };
         self.phases.insert(origin, phase);
         complete
@@ -142,7 +142,8 @@ mod tests {
     fn compute_position(tracker: &mut GapTracker, fetched: u64, gaps: &[(u64, u64)], now: u64) -> (u64, u64) {
         let gaps = gaps.iter().map(|(start, end)| (ORIGIN, start * SECOND..end * SECOND)).collect();
         let report = FetchReport { gaps, ..FetchReport::default() };
-        let complete = tracker.compute_complete(ORIGIN, fetched * SECOND, [&report].into_iter(), now * SECOND);
+        let complete =
+            tracker.compute_complete(ORIGIN, fetched * SECOND, [&report].into_iter(), (now * SECOND, now * SECOND));
         (complete / SECOND, tracker.list_barriers().get(ORIGIN) / SECOND)
     }
 

@@ -4,7 +4,7 @@
 //! and neither the absent file nor a fragment is a substitute. Such a version is *discarded*, and its lifetime ends only:
 //!
 //! - at the next version of its path that is known to be whole, because it was discarded too;
-//! - [`crate::StoreOptions::retention_time`] later;
+//! - [`crate::StoreOptions::retention_time`] later, unless a rewrite has started and the version can be fetched;
 //! - or where it was discarded, if every waiting `sync` started after that.
 
 use std::collections::VecDeque;
@@ -22,6 +22,10 @@ pub(super) struct Lifetime {
     /// The origin's next operation that overwrites or deletes the subject.
     pub replaced_at: Option<u64>,
     pub end: Option<u64>,
+    /// Whether `end` is only the end of the retention time.
+    pub is_expired: bool,
+    /// Whether its path has got new content within that time.
+    pub is_rewritten: bool,
 }
 
 #[derive(Default)]
@@ -58,6 +62,18 @@ impl Lifetimes {
         self.subjects.is_empty()
     }
 
+    pub fn has_discarded_versions(&self) -> bool {
+        !self.discarded.is_empty() && !self.is_empty()
+    }
+
+    pub fn add_rewrite(&mut self, path_id: u64) {
+        if let Some(lifetime) =
+            self.discarded.get(&path_id).copied().and_then(|version| self.find_lifetime_mut(version))
+        {
+            lifetime.is_rewritten = true;
+        }
+    }
+
     pub fn has_subject(&self, id: u64) -> bool {
         self.subjects.contains_key(&id)
     }
@@ -83,6 +99,9 @@ impl Lifetimes {
 
     /// `byte_count` is that of the attachment of the operation, or 0.
     pub fn add_replacement(&mut self, id: u64, timestamp: u64, mut kind: ReplacementKind, byte_count: u64) {
+        if kind == ReplacementKind::Edit || byte_count > 0 {
+            self.add_rewrite(id);
+        }
         let Some(history) = self.subjects.get_mut(&id) else { return };
         if byte_count < std::mem::replace(&mut history.byte_count, byte_count) && kind == ReplacementKind::Edit {
             kind = ReplacementKind::Discard { path_id: id };
@@ -96,10 +115,11 @@ impl Lifetimes {
             lifetime.end = Some(timestamp);
             return;
         };
+        lifetime.is_rewritten = byte_count > 0;
         let start = lifetime.start;
         self.expiry_queue.push_back((timestamp, path_id, (id, start)));
         if let Some(predecessor) = self.discarded.insert(path_id, (id, start)) {
-            self.end_lifetime(predecessor, start);
+            self.end_lifetime(predecessor, start, false);
         }
     }
 
@@ -111,7 +131,7 @@ impl Lifetimes {
             self.expiry_queue.pop_front();
             if self.discarded.get(&path_id) == Some(&version) {
                 self.discarded.remove(&path_id);
-                self.end_lifetime(version, end);
+                self.end_lifetime(version, end, true);
             }
         }
     }
@@ -125,12 +145,16 @@ impl Lifetimes {
         }
     }
 
-    fn end_lifetime(&mut self, (id, timestamp): VersionKey, end: u64) {
-        if let Some(SubjectHistory { lifetimes, .. }) = self.subjects.get_mut(&id)
-            && let Ok(index) = lifetimes.binary_search_by_key(&timestamp, |lifetime| lifetime.start)
-        {
-            lifetimes[index].end = lifetimes[index].replaced_at.max(Some(end));
+    fn end_lifetime(&mut self, version: VersionKey, end: u64, is_expired: bool) {
+        if let Some(lifetime) = self.find_lifetime_mut(version) {
+            (lifetime.end, lifetime.is_expired) = (lifetime.replaced_at.max(Some(end)), is_expired);
         }
+    }
+
+    fn find_lifetime_mut(&mut self, (id, timestamp): VersionKey) -> Option<&mut Lifetime> {
+        let lifetimes = &mut self.subjects.get_mut(&id)?.lifetimes;
+        let index = lifetimes.binary_search_by_key(&timestamp, |lifetime| lifetime.start).ok()?;
+        Some(&mut lifetimes[index])
     }
 }
 

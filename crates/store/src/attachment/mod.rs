@@ -107,8 +107,13 @@ pub struct SubjectNeeds {
 
 /// What the store needs from the layer that holds the bytes of attachments.
 pub trait AttachmentData {
-    /// Makes the data behind `descriptor` durable at this site. `source` probably holds it.
-    fn fetch_attachment(&self, source: SiteId, descriptor: Bytes) -> LocalBoxFuture<'static, Result<(), FetchError>>;
+    /// Makes the data behind `descriptor` durable at this site. `source` probably holds it. If it `is_deleted`, all other data goes first.
+    fn fetch_attachment(
+        &self,
+        source: SiteId,
+        descriptor: Bytes,
+        is_deleted: bool,
+    ) -> LocalBoxFuture<'static, Result<(), FetchError>>;
 
     /// The subject of the attachment of an operation. Without one, the attachment is needed whatever follows.
     fn identify_operation(&self, _payload: &[u8]) -> Option<Subject> {
@@ -122,6 +127,11 @@ pub trait AttachmentData {
         _payload: &[u8],
         _is_relevant: &dyn Fn(u64) -> bool,
     ) -> Option<(u64, ReplacementKind)> {
+        None
+    }
+
+    /// The `path_id` of the name that an operation gives to a subject.
+    fn identify_new_path(&self, _payload: &[u8]) -> Option<u64> {
         None
     }
 

@@ -170,7 +170,7 @@ impl Application for Ledger {
 }
 
 impl AttachmentData for Ledger {
-    fn fetch_attachment(&self, _: SiteId, _: Bytes) -> LocalBoxFuture<'static, Result<(), FetchError>> {
+    fn fetch_attachment(&self, _: SiteId, _: Bytes, _: bool) -> LocalBoxFuture<'static, Result<(), FetchError>> {
         let delay = self.runtime.sleep_with_jitter(Duration::from_millis(400));
         let is_available = !self.runtime.generate_random().is_multiple_of(50);
         Box::pin(async move {

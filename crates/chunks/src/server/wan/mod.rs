@@ -25,7 +25,7 @@ use futures_util::{FutureExt, StreamExt};
 use pandofs_runtime::{HashMap, LocalBoxFuture};
 use pandofs_transport::{NodeId, SiteId};
 
-use self::download::Download;
+use self::download::{Download, QueueKey};
 use self::link::Link;
 use self::relay::{find_sources, has_connected_peer, locate_chunk, locate_remote_chunk, read_piece, select_relay};
 use self::scheduler_service::SchedulerService;
@@ -53,7 +53,11 @@ pub struct Transfer {
     wan: Rc<Wan>,
     chunk: ChunkId,
     started: RefCell<Option<StartedTransfer>>,
+    live_waiter_count: Cell<usize>,
 }
+
+/// A caller with any other priority than [`Priority::DeletedFile`]. Without one, the transfer falls back to that.
+struct LiveWaiter<'a>(&'a Transfer);
 
 #[derive(Clone)]
 struct StartedTransfer {
@@ -102,7 +106,12 @@ impl Wan {
     pub fn get_transfer(self: &Rc<Self>, chunk: ChunkId) -> Rc<Transfer> {
         let mut transfers = self.transfers.borrow_mut();
         transfers.get(&chunk).and_then(Weak::upgrade).unwrap_or_else(|| {
-            let transfer = Rc::new(Transfer { wan: self.clone(), chunk, started: RefCell::default() });
+            let transfer = Rc::new(Transfer {
+                wan: self.clone(),
+                chunk,
+                started: RefCell::default(),
+                live_waiter_count: Cell::new(0),
+            });
             transfers.insert(chunk, Rc::downgrade(&transfer));
             transfer
         })
@@ -178,10 +187,31 @@ impl Transfer {
         });
         let StartedTransfer { download, result } = self.started.borrow_mut().insert(started).clone();
         if priority < download.key.get().0 {
-            let previous_key = download.key.replace(key);
-            download.source.get().inspect(|source| wan.links[&source.site].move_download(&previous_key));
+            self.set_key(&download, key);
         }
+        let _waiter = (priority != Priority::DeletedFile).then(|| {
+            self.live_waiter_count.update(|count| count + 1);
+            LiveWaiter(self)
+        });
         result.await
+    }
+
+    fn set_key(&self, download: &Download, key: QueueKey) {
+        let previous_key = download.key.replace(key);
+        download.source.get().inspect(|source| self.wan.links[&source.site].move_download(&previous_key));
+    }
+}
+
+impl Drop for LiveWaiter<'_> {
+    fn drop(&mut self) {
+        let Self(transfer) = self;
+        transfer.live_waiter_count.update(|count| count - 1);
+        if transfer.live_waiter_count.get() == 0
+            && let Some(StartedTransfer { download, .. }) = &*transfer.started.borrow()
+        {
+            let (_, time, number) = download.key.get();
+            transfer.set_key(download, (Priority::DeletedFile, time, number));
+        }
     }
 }
 

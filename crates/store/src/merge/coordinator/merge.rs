@@ -45,8 +45,17 @@ impl Coordinator {
         }
         let (reports, now) =
             (poll.reports.iter().map(|report| &report.fetches), self.leader.clock.generate_timestamp());
+        let catch_up_end = now.saturating_sub(self.merges.shards.options.retention_time.as_nanos() as u64);
         let complete = VersionVector::from_iter(merged.iterate().map(|(origin, merged)| {
-            (origin, self.gap_tracker.compute_complete(origin, merged.min(fetched.get(origin)), reports.clone(), now))
+            (
+                origin,
+                self.gap_tracker.compute_complete(
+                    origin,
+                    merged.min(fetched.get(origin)),
+                    reports.clone(),
+                    (catch_up_end, now),
+                ),
+            )
         }));
         let mut directive = self.poller.directive.borrow_mut();
         directive.barriers = self.gap_tracker.list_barriers();

@@ -84,11 +84,13 @@ fn the_scrub_keeps_a_damaged_replica_that_the_quorum_needs() {
         let cluster = start_cluster_with_files(simulation).await;
         cluster.kill_node(get_node(1));
         let (process, disk) = (cluster.get_process(get_node(0)), get_metadata_disk(&cluster, 0));
-        // No read needs the footer.
-        let run = &list_runs(&disk)[0];
-        disk.corrupt_byte(run, disk.open_file(run).unwrap().get_length().unwrap() - 8).unwrap();
+        // No read needs the footer, so a compaction replaces a damaged run unnoticed.
+        let runs = list_runs(&disk);
+        for run in &runs {
+            disk.corrupt_byte(run, disk.open_file(run).unwrap().get_length().unwrap() - 8).unwrap();
+        }
         simulation.sleep(SCRUB_TIME).await;
-        assert!(process.is_alive());
+        assert!(process.is_alive() && list_runs(&disk).iter().any(|run| runs.contains(run)));
         cluster.restart_node(get_node(1));
         simulation.sleep(SCRUB_TIME).await;
         assert!(!process.is_alive() && cluster.get_process(get_node(0)).is_alive());

@@ -10,6 +10,9 @@ could change names, but saved no file data.
 **Fix.** A call between sites can pass a forwarder at each end. A client whose chunk call has had no answer for 1 s pings the node through up to three others,
 and uses the one that answers until the node itself does. The node serves such calls with the rights of a client.
 
+A tester then found that a mount of a larger site tried only the replicas of the shard, or the nodes that it had used for chunks. If none of those answers, it now
+tries every node of its site (`a_new_client_that_reaches_one_node_of_nine_uses_all_shards_and_chunks`).
+
 **Cost.** The search for a silent node of another site sends up to six more pings. The first save after the cut waits for the search, and forwarded data
 crosses the site's network twice.
 

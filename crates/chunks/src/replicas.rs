@@ -71,7 +71,7 @@ impl Replicas {
         let put_windows = RefCell::default();
         let membership = Membership::new(runtime.clone(), network.clone(), layout.clone());
         Rc::new(Self {
-            rpc: Rpc::new(runtime.clone(), network, site, service),
+            rpc: Rpc::new(runtime.clone(), network, membership.clone(), site, service),
             runtime,
             layout,
             membership,

@@ -19,9 +19,10 @@ use bytes::Bytes;
 use futures_util::TryFutureExt;
 use futures_util::future::{Either, select, select_ok};
 use pandofs_runtime::{HashMap, LocalBoxFuture, SharedRuntime};
-use pandofs_transport::{CallError, NodeId, REPLICA_COUNT, Service, SharedNetwork, SiteId};
+use pandofs_transport::{CallError, Membership, NodeId, REPLICA_COUNT, Service, SharedNetwork, SiteId};
 use tokio::sync::Notify;
 
+use crate::placement::list_members;
 use crate::protocol::{PENDING_TIMEOUT, Reply, Request, decode_message, encode_message};
 
 pub const CALL_TIMEOUT: Duration = PENDING_TIMEOUT.saturating_mul(2);
@@ -50,11 +51,14 @@ struct NodeHealth {
     forwarder: Cell<Option<NodeId>>,
     forwarder_found: Notify,
     next_search_time: Cell<Duration>,
+    /// Since the last reply.
+    search_count: Cell<usize>,
 }
 
 impl NodeHealth {
     fn record_reply(&self) {
         self.reply_count.set(self.reply_count.get() + 1);
+        self.search_count.set(0);
         self.is_suspect.set(false);
         self.is_overdue.set(false);
     }
@@ -63,14 +67,21 @@ impl NodeHealth {
 pub struct Rpc {
     runtime: SharedRuntime,
     network: SharedNetwork,
+    membership: Membership,
     site: SiteId,
     service: Service,
     nodes: RefCell<HashMap<NodeId, Rc<NodeHealth>>>,
 }
 
 impl Rpc {
-    pub fn new(runtime: SharedRuntime, network: SharedNetwork, site: SiteId, service: Service) -> Self {
-        Self { runtime, network, site, service, nodes: RefCell::default() }
+    pub fn new(
+        runtime: SharedRuntime,
+        network: SharedNetwork,
+        membership: Membership,
+        site: SiteId,
+        service: Service,
+    ) -> Self {
+        Self { runtime, network, membership, site, service, nodes: RefCell::default() }
     }
 
     pub fn get_network(&self) -> SharedNetwork {
@@ -240,19 +251,24 @@ impl Rpc {
             return;
         }
         health.next_search_time.set(now + FORWARDING_DELAY);
-        let is_candidate = |(other, health): &(&NodeId, &Rc<NodeHealth>)| {
-            **other != node && other.site == node.site && !health.is_suspect.get() && health.forwarder.get().is_none()
+        let mut candidates = list_members(&self.membership, self.site);
+        candidates.retain(|&other| other != node);
+        let is_reachable = |other: &NodeId| {
+            let health = self.get_health(*other);
+            health.reply_count.get() > 0 && !health.is_suspect.get() && health.forwarder.get().is_none()
         };
-        let mut candidates = Vec::from_iter(self.nodes.borrow().iter().filter(is_candidate).map(|(&other, _)| other));
-        if candidates.is_empty() {
-            return;
+        let mut reachable_nodes = Vec::from_iter(candidates.iter().copied().filter(is_reachable));
+        // Those can have become unreachable since their last use.
+        let search_index = health.search_count.replace(health.search_count.get() + 1);
+        if !reachable_nodes.is_empty() && !search_index.is_power_of_two() {
+            let offset = search_index * REPLICA_COUNT % reachable_nodes.len();
+            reachable_nodes.rotate_left(offset);
+            reachable_nodes.truncate(REPLICA_COUNT);
+            candidates = reachable_nodes;
         }
-        let offset = now.as_secs() as usize * REPLICA_COUNT % candidates.len();
-        candidates.rotate_left(offset);
         let send_ping =
             |other| self.call_through(Some(other), node, encode_message(&Request::Ping, &[])).map_ok(move |_| other);
-        let (pings, reply_count) =
-            (select_ok(candidates.into_iter().take(REPLICA_COUNT).map(send_ping)), health.reply_count.get());
+        let (pings, reply_count) = (select_ok(candidates.into_iter().map(send_ping)), health.reply_count.get());
         self.runtime.spawn(async move {
             let Ok((forwarder, _)) = pings.await else { return };
             runtime.sleep(LOCAL_OVERDUE_TIMEOUT).await;

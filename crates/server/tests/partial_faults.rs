@@ -153,6 +153,27 @@ fn a_client_that_reaches_only_one_node_saves_and_reads_chunks() {
 }
 
 #[test]
+fn a_new_client_that_reaches_one_node_of_nine_uses_all_shards_and_chunks() {
+    for index in [0, 4, 8] {
+        Simulation::run(index.into(), async |simulation| {
+            let cluster =
+                SimulatedCluster::start(simulation, Layout::create_uniform(&["austin"], 9, 2), NodeOptions::default())
+                    .await;
+            for other in (0..9).filter(|&other| other != index) {
+                simulation.cut_link(Endpoint::Clients(SITE), get_node(other));
+            }
+            for name in ["a", "b", "c", "d"] {
+                let (client, path, content) =
+                    (create_client(&cluster, SITE), format!("{name}/file"), name.repeat(100_000));
+                client.create_directories(name.as_bytes(), 0o755).await.unwrap();
+                client.write_file(path.as_bytes(), content.as_bytes()).await.unwrap();
+                assert!(create_client(&cluster, SITE).read_file(path.as_bytes()).await.unwrap() == content);
+            }
+        });
+    }
+}
+
+#[test]
 fn sites_replicate_while_the_leaders_at_both_lack_a_wan_route() {
     for index in 0..3 {
         Simulation::run(index.into(), async |simulation| {

@@ -3,7 +3,8 @@
 //! Raft keeps a leader for as long as one follower hears it. So no election repairs a broken link from that leader to a
 //! client, to the leader of another shard, or to another site. After a failed or overdue call, the caller therefore pings the
 //! callee through the other replicas of the shard, and then directly. It uses a forwarder for as long as only the first kind
-//! of ping is answered. Between sites, the forwarder can be at either one, or there is one at each.
+//! of ping is answered. Between sites, the forwarder can be at either one, or there is one at each. Within a site, it can be
+//! any node if the caller reaches no replica.
 //!
 //! A forwarder names the role of a client or of another site's node to the callee, which trusts the nodes of its site.
 
@@ -14,13 +15,15 @@ use std::rc::{Rc, Weak};
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures_util::FutureExt;
 use futures_util::future::select_ok;
 use pandofs_runtime::codec::{decode_shared, encode, share_bytes};
 use pandofs_runtime::{LocalBoxFuture, probe};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    CallError, Caller, Handler, LoopAddress, NodeId, Request, RequestLimit, Role, Service, ShardId, ShardRouter, SiteId,
+    CallError, Caller, Handler, LoopAddress, NodeId, REPLICA_COUNT, Request, RequestLimit, Role, Service, ShardId,
+    ShardRouter, SiteId,
 };
 
 const PING_TIMEOUT: Duration = Duration::from_millis(300);
@@ -236,14 +239,31 @@ impl ShardRouter {
         route.forwarder.is_some()
     }
 
-    /// `None` if `node` answers directly, or not at all. The current forwarder is kept while it works.
-    async fn select_forwarder(&self, shard: ShardId, node: NodeId) -> Option<Forwarder> {
+    /// The nodes of this process's site, if `node` is one of them and no other replica of `shard` answers.
+    async fn list_members_if_cut_off(&self, shard: ShardId, node: NodeId) -> Option<Vec<NodeId>> {
+        let members = self.membership.list_sources(node.site);
+        if self.find_wan_source(node).is_some() || members.len() <= REPLICA_COUNT {
+            return None;
+        }
+        let others = self.list_replicas(node.site, shard).into_iter().filter(|&replica| replica != node);
+        select_ok(others.map(|other| self.send_ping(None, shard, other))).await.is_err().then_some(members)
+    }
+
+    fn send_ping(
+        &self,
+        forwarder: Option<Forwarder>,
+        shard: ShardId,
+        node: NodeId,
+    ) -> LocalBoxFuture<'static, Result<Bytes, CallError>> {
         let (destination, timeout) =
             (self.layout.get_shard_address(node, shard), self.scale_duration(node, PING_TIMEOUT));
         // No map has a higher version, so the reply is empty.
-        let ping = |forwarder| {
-            self.call_through(forwarder, destination, Service::SiteMap, encode(&(node.site, u64::MAX)), timeout)
-        };
+        self.call_through(forwarder, destination, Service::SiteMap, encode(&(node.site, u64::MAX)), timeout)
+    }
+
+    /// `None` if `node` answers directly, or not at all. The current forwarder is kept while it works.
+    async fn select_forwarder(&self, shard: ShardId, node: NodeId) -> Option<Forwarder> {
+        let ping = |forwarder| self.send_ping(forwarder, shard, node);
         let forwarder = match self.forwarding.find_forwarder(node, Service::SiteMap) {
             Some(current) if ping(Some(current)).await.is_ok() => current,
             // The calls of clients and other sites are often overdue without a fault.
@@ -256,8 +276,13 @@ impl ShardRouter {
                     .clone()
                     .flat_map(|first| list_others(node.site).map(move |second| Forwarder::Pair(first, second)));
                 let others = local_nodes.chain(remote_nodes).map(Forwarder::Single).chain(pairs);
-                let pings = others.map(|other| Box::pin(async move { ping(Some(other)).await.map(|_| other) }));
-                select_ok(pings).await.ok()?.0
+                let ping_through = |other| Box::pin(async move { ping(Some(other)).await.map(|_| other) });
+                let search_site = Box::pin(async {
+                    let members = self.list_members_if_cut_off(shard, node).await.ok_or(CallError::NotSent)?;
+                    select_ok(members.into_iter().map(Forwarder::Single).map(ping_through)).await
+                });
+                let searches = [select_ok(others.map(ping_through)).left_future(), search_site.right_future()];
+                select_ok(searches).await.ok()?.0.0
             }
         };
         ping(None).await.is_err().then_some(forwarder)

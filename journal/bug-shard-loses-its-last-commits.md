@@ -15,6 +15,12 @@ four histories:
 | The restored shard commits again and changes its leader before its first poll | Each term first stores the range of timestamps that it skips |
 | The lost `Prepare` followed a commit with a greater timestamp, and nothing followed it | An empty commit precedes the `Resolve` of such a transaction |
 
+A tester then showed that a lost transaction of one shard breaks the causal order, if a later one on another shard remains. So a shard whose operation no poll
+has spread within 0.8 to 1.6 s commits an empty transaction with another shard, which the audit finds (`restored_shard_ships_effect_without_cause`).
+
+**Remains.** A loss of only newer transactions of one shard: `restored_shard_loses_last_second` is expected to fail. No other disk has a trace of them. Each
+call would have to wait for a second shard, or each request and commit would have to carry the client's last commit on every shard. Neither was built.
+
 **Rejected.** Storing the timestamp of each transaction for all its shards: the next transaction overwrites it. Refusing calls until the check has
 ended: each failover would then depend on all shards. A checksum of the transactions of each pair of shards: replicas that replay an older release's log
 from different checkpoints would disagree.

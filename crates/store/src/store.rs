@@ -108,6 +108,7 @@ impl Store {
         self.shards.store_gap(leader, replica);
         leader.streams.load_positions(&replica.state);
         leader.spawn(self.transactions.clone().supervise_transactions(leader.clone()));
+        leader.spawn(self.transactions.clone().record_unpolled_commits(leader.clone()));
         leader.spawn(self.reads.clone().sweep_leases(leader.clone()));
         leader.spawn(self.shards.get_application().create_leader_task(leader.shard));
         self.shards.list_peer_sites().for_each(|peer| self.attachments.start_fetching(leader, peer));

@@ -1,7 +1,7 @@
 //! Finds the transactions that a shard has lost before the polls have spread their timestamps.
 //!
 //! Until then, the other shards of such a transaction keep its decision. So a new leader moves no watermark until each shard has
-//! compared those decisions with it. A lost transaction of one shard leaves no part behind, except in a stream to another site.
+//! compared those decisions with it.
 
 use futures_util::future::try_join_all;
 use pandofs_storage::ScanLimit;

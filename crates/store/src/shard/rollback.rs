@@ -152,12 +152,23 @@ fn load_gaps(table: &Table) -> Vec<Range<u64>> {
     load_or_default(table, GAPS_KEY)
 }
 
+impl Leader {
+    /// The greatest commit timestamp of this shard that the polls have spread.
+    pub fn load_recorded_commit(&self) -> u64 {
+        load_record(&self.table).commits.get(self.shard.to_index())
+    }
+}
+
 impl Shards {
+    pub(crate) fn has_active_peers(&self, directive: &Directive) -> bool {
+        self.list_peer_sites().any(|peer| directive.retirements.get(peer).is_none())
+    }
+
     /// Must precede the first transaction of `leader`.
     pub(crate) fn store_gap(&self, leader: &Leader, replica: &Replica) {
         let gap = find_last_commit(replica) + 1..leader.clock.generate_timestamp();
         leader.rollback_check.first_timestamp.set(gap.end);
-        let checked_commit = load_record(&leader.table).commits.get(leader.shard.to_index());
+        let checked_commit = leader.load_recorded_commit();
         let mut gaps = load_gaps(&leader.table);
         gaps.retain(|earlier| earlier.end > checked_commit && earlier.end <= gap.start);
         gaps.push(gap);
@@ -185,7 +196,7 @@ impl Shards {
     ) -> Result<CommitReport, StoreError> {
         let (check, stored) = (&leader.rollback_check, load_record(&leader.table));
         let Some(commits) = &directive.commits else { return Ok(CommitReport::Stored(stored.commits)) };
-        let has_peers = self.list_peer_sites().any(|peer| directive.retirements.get(peer).is_none());
+        let has_peers = self.has_active_peers(directive);
         let lost_commits = check.inherited_commit + 1..check.first_reported_commit.get();
         let mut gaps = load_gaps(&leader.table).into_iter().chain([lost_commits]);
         let is_lost = gaps.any(|gap| gap.contains(&commits.get(leader.shard.to_index())));

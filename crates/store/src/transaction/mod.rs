@@ -10,6 +10,7 @@ pub(crate) mod pending;
 pub(crate) mod session;
 pub(crate) mod shard_transaction;
 pub(crate) mod table;
+mod unrecorded_commits;
 
 use std::cell::Cell;
 use std::rc::Rc;

@@ -1,6 +1,7 @@
 #!/usr/bin/env python3
 """austin saves version 1 of a checkpoint of 64 MiB on a link of 20 Mbit/s. 3 s later a job deletes it, and after 12 s more saves
-version 2. Nobody runs `sync`. After a last `status`, austin is destroyed and retired. Control: the job does not delete version 1.
+version 2. Only with SYNC=1 does anybody run `sync` in between.
+After a last `status`, austin is destroyed and retired. Control: the job does not delete version 1.
 Right outcome: munich has version 1 or 2, or `potential_loss` has covered the save of version 1."""
 
 import os
@@ -21,6 +22,8 @@ def check_lag(work_directory: Path) -> Result:
     time.sleep(3)
     if not IS_CONTROL:
         path.unlink()
+    if os.environ.get("SYNC") == "1":
+        cluster.sync_sites()
     time.sleep(12)
     path.write_bytes(versions[2])
     time.sleep(2)

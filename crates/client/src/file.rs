@@ -480,6 +480,7 @@ impl File {
             return Err(Error::WrongAccessMode);
         }
         let (caller, state) = (self.get_caller(), &self.state);
+        let _running_edit = state.running_edits.clone();
         while state.has_abandoned_edits.get() {
             caller.get_runtime().yield_now().await;
             drop(state.version_lock.lock().await);

@@ -52,6 +52,8 @@ pub(crate) struct FileState {
     pub pending_atime: Cell<Option<TimeUpdate>>,
     pub origins: EditOrigins,
     pub appends: Appends,
+    /// Each running edit holds a clone.
+    pub running_edits: Rc<()>,
     /// That of the base.
     pub mark: RefCell<Option<Box<HeldMark>>>,
     /// Held while the base can change: during a commit or a refresh. It guards a commit whose outcome is unknown.
@@ -122,6 +124,7 @@ impl FileState {
             pending_atime: Cell::new(None),
             origins: EditOrigins::default(),
             appends: Appends::default(),
+            running_edits: Rc::default(),
             mark: RefCell::default(),
             version_lock: Mutex::new(None),
             writer: RefCell::new(client.credentials.clone()),

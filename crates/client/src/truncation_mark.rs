@@ -98,8 +98,9 @@ impl Client {
     pub(crate) fn awaits_first_write(&self, barrier: Barrier, state: &Rc<FileState>) -> bool {
         let tick_count = state.mark.borrow().as_ref().and_then(|mark| Some(mark.tick_count.as_ref()?.get()));
         let model = self.shared.process_model.get().filter(|_| self.thread != ThreadId::UNKNOWN);
+        let is_being_written = !barrier.is_target(state) && Rc::strong_count(&state.running_edits) > 1;
         let get_max_count = |writer| match model {
-            _ if barrier.trigger == Trigger::Timer => FIRST_WRITE_TICK_COUNT,
+            _ if barrier.trigger == Trigger::Timer || is_being_written => FIRST_WRITE_TICK_COUNT,
             _ if writer == self.thread || barrier.is_target(state) => 0,
             Some(model) if !model.is_same_process(self.thread, writer) => OTHER_PROCESS_TICK_COUNT,
             _ => FIRST_WRITE_TICK_COUNT,

@@ -74,6 +74,10 @@ impl Merger<'_> {
                 !widens_access(&source_metadata, &target_metadata),
                 "the second directory is open to more users; first give both the same owner, group and mode"
             );
+            ensure!(
+                !excludes_owner(&source_metadata, &target_metadata),
+                "the second directory is closed to the owner of the first; first give both the same owner, group and mode"
+            );
             let remaining_names = fs::read_dir(source)?.map(|entry| Ok(entry?.file_name())).collect::<Result<_>>()?;
             let (source, target, earlier_failure_count) = (source.into(), target.into(), self.failure_count);
             stack.push(DirectoryPair { source, target, remaining_names, earlier_failure_count });
@@ -146,6 +150,12 @@ fn widens_access(source: &Metadata, target: &Metadata) -> bool {
     let owner_bits = if target.uid() == 0 { 0o5 } else { 0o7 };
     let adds_owner = source.uid() != target.uid() && owner_bits & !allowed_group_bits != 0;
     adds_owner || get_bits(target, 3) & !allowed_group_bits != 0 || get_bits(target, 0) & !allowed_other_bits != 0
+}
+
+/// Whether the owner of `source`, who counts as a member of its group, cannot list and search `target`.
+fn excludes_owner(source: &Metadata, target: &Metadata) -> bool {
+    let shift = if source.gid() == target.gid() { 3 } else { 0 };
+    ![0, target.uid()].contains(&source.uid()) && target.mode() >> shift & 0o5 != 0o5
 }
 
 /// Compares the type, mode, bytes and extended attributes, but not the times. The owners can differ if each can read both.

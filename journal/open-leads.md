@@ -10,3 +10,4 @@ Model testers noted these from reading the code, or saw them once. Each still ha
 | Checkers | No history covers permissions, the loss of a site, or full and corrupt disks |
 | Checkers | One history had refusals only after 19.6 s in a split site |
 | Checkers | A write with a quorum took 8.9 s under link faults, with a debug build |
+| Mounts | After a failover, another mount can claim a file first that three mounts map in turn under `flock`. The former claimant is then fenced (`EIO`, `SIGBUS`), and loses stores that it has not synced |

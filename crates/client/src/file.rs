@@ -249,7 +249,7 @@ impl File {
     /// Declares that this writable handle only appends. Once its appends are saved, it then no longer keeps the readers of
     /// this client from a version with which another site has replaced them.
     pub fn set_append_only(&mut self) {
-        self.writer = None;
+        self.writer.iter().for_each(|writer| writer.is_append_only.set(true));
     }
 
     pub fn is_readable(&self) -> bool {
@@ -519,7 +519,7 @@ impl File {
 
     fn record_edit(&self, caller: &Client) {
         self.record_editing_user();
-        self.record_access();
+        self.record_access(true);
         caller.record_thread(caller.thread);
         // A write-back has no thread.
         let writer = if caller.thread == ThreadId::UNKNOWN { self.client.thread } else { caller.thread };

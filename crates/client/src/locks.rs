@@ -210,7 +210,6 @@ impl File {
         let acknowledgement = result.unwrap_or(Err(Error::Unavailable { shard: self.get_home_shard() }))?;
         self.state.get_locks().remove_from_handles(lock.owner, lock.range);
         self.state.get_locks().handle_locks.borrow_mut().entry(self.id).or_default().insert_lock(lock);
-        self.record_lock();
         let _ = acknowledgement.send(());
         Ok(())
     }

@@ -147,7 +147,7 @@ impl File {
 
     /// Call when the cache starts a read, so that no other thread replaces its pages meanwhile.
     pub fn record_cached_read(&self) {
-        self.record_access();
+        self.record_access(false);
         drop(self.state.pages.reads.start_read(self.client.get_runtime(), self.get_caller().thread));
     }
 

@@ -1,7 +1,7 @@
 //! Moves a state that has writers to the version of another site, for a reader or a lock.
 //!
-//! The handles of a state share one page cache, so they move together. A writer that uses no locks relies on its own
-//! bytes, so only a lock of that writer itself moves the state.
+//! The handles of a state share one page cache, so they move together. A writer can still rely on its former bytes, so its
+//! overwrite starts a concurrent version, unless it has read the new one or uses the file only under locks.
 
 use std::cell::Cell;
 use std::rc::{Rc, Weak};
@@ -9,12 +9,15 @@ use std::rc::{Rc, Weak};
 use crate::file_state::FileState;
 use crate::{Client, Error, File};
 
-/// A writable handle that does not only append.
+/// A writable handle.
 #[derive(Default)]
 pub(crate) struct Writer {
-    /// Whether it held a lock at its last read or edit. Its first lock sets it if there was none.
-    was_locked: Cell<Option<bool>>,
-    /// It has used its former version without a lock, and has not read since its lock has moved it.
+    pub is_append_only: Cell<bool>,
+    /// It held no lock at its last edit. Its output can be unfinished, so no other handle moves the state.
+    is_edit_unlocked: Cell<bool>,
+    /// It held no lock at its last read or edit before the move.
+    is_access_unlocked: Cell<bool>,
+    /// It has not read since the state has moved.
     has_unread_version: Cell<bool>,
 }
 
@@ -28,9 +31,10 @@ impl FileState {
 
     fn is_movable(&self, mover: Mover) -> bool {
         let can_move = |writer: Rc<Writer>| match mover {
+            _ if writer.is_append_only.get() => true,
             Mover::Reader => false,
             Mover::Locker(locker) => {
-                writer.was_locked.get() == Some(true) || locker.is_some_and(|locker| Rc::ptr_eq(locker, &writer))
+                !writer.is_edit_unlocked.get() || locker.is_some_and(|locker| Rc::ptr_eq(locker, &writer))
             }
         };
         !self.is_dirty()
@@ -47,26 +51,40 @@ pub(crate) enum Mover<'a> {
 }
 
 impl File {
-    pub(crate) fn record_lock(&self) {
-        self.writer.iter().for_each(|writer| writer.was_locked.update(|was_locked| was_locked.or(Some(true))));
+    /// Whether a [`Self::record_read`] would change the effect of the next edit.
+    pub fn has_unread_version(&self) -> bool {
+        self.writer.as_ref().is_some_and(|writer| writer.has_unread_version.get())
     }
 
-    pub(crate) fn record_access(&self) {
-        self.writer.iter().for_each(|writer| writer.was_locked.set(Some(self.has_locks())));
-    }
-
-    pub(crate) fn record_read(&self) {
-        self.record_access();
+    /// Call when the application reads through this handle, also from a cache.
+    pub fn record_read(&self) {
         self.writer.iter().for_each(|writer| writer.has_unread_version.set(false));
+        self.record_access(false);
     }
 
-    /// Call before an edit that can remove bytes. It starts a concurrent version if this handle has not read those.
+    pub(crate) fn record_access(&self, is_edit: bool) {
+        let (Some(writer), is_unlocked) = (&self.writer, !self.has_locks()) else { return };
+        if is_edit {
+            writer.is_edit_unlocked.set(is_unlocked);
+        }
+        if !writer.has_unread_version.get() {
+            writer.is_access_unlocked.set(is_unlocked);
+        }
+    }
+
+    /// Call before an edit that can remove bytes. It starts a concurrent version if those are another site's, and unread.
     pub(crate) async fn keep_unread_version(&self) -> Result<(), Error> {
-        if let Some(writer) = self.writer.as_ref().filter(|writer| writer.has_unread_version.get()) {
+        let is_needed = || {
+            self.has_unread_version()
+                && self.state.get_base_version().origin != self.client.get_site()
+                && self.writer.as_ref().is_some_and(|writer| writer.is_access_unlocked.get() || !self.has_locks())
+        };
+        if is_needed() {
             let (caller, mut unresolved) = (self.get_caller(), self.state.version_lock.lock().await);
             Box::pin(caller.send_commit(&self.state, &mut unresolved)).await?;
-            if writer.has_unread_version.take() {
+            if is_needed() {
                 self.state.detach_base();
+                self.record_read();
             }
             self.set_thread(caller.thread);
         }
@@ -97,9 +115,7 @@ impl Client {
         let Some(file) = fetch_successor().await? else { return Ok(()) };
         self.rebase_state(state, file.attributes, file.content).await?;
         state.is_diverged.set(false);
-        if let Mover::Locker(Some(writer)) = mover {
-            writer.has_unread_version.update(|is_unread| is_unread || writer.was_locked.get() == Some(false));
-        }
+        state.writers.borrow().iter().filter_map(Weak::upgrade).for_each(|writer| writer.has_unread_version.set(true));
         Ok(())
     }
 }

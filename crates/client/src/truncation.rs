@@ -30,7 +30,9 @@ const MAX_POLL_DELAY: Duration = Duration::from_millis(50);
 impl File {
     /// It never removes bytes that another client saves after it has returned.
     pub async fn set_size(&self, size: u64) -> Result<(), Error> {
-        self.keep_unread_version().await?;
+        if size < self.get_size() {
+            self.keep_unread_version().await?;
+        }
         let (caller, state) = (self.get_caller(), &self.state);
         if !self.is_writable() {
             return Err(Error::WrongAccessMode);

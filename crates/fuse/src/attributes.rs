@@ -29,6 +29,12 @@ impl Context {
         if let Some(file) =
             handle.and_then(|handle| self.mount.files.get(handle).ok()).filter(|file| file.node.id == node.0)
         {
+            // `lseek` sends the same request as a cached `read`.
+            if file.has_unread_version()
+                && SystemCall::read(&self.mount, self.thread_id).await.is_some_and(|call| call.is_read())
+            {
+                file.record_read();
+            }
             self.use_file(&file).record_cached_read();
         }
         Ok(self.create_attribute_reply(node.0, attributes))

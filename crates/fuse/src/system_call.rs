@@ -39,6 +39,10 @@ impl SystemCall {
         None
     }
 
+    pub fn is_read(&self) -> bool {
+        [libc::SYS_read, libc::SYS_readv, libc::SYS_pread64, libc::SYS_preadv, libc::SYS_preadv2].contains(&self.number)
+    }
+
     fn parse(text: &str) -> Option<Self> {
         let mut fields = text.split_ascii_whitespace();
         let number = fields.next()?.parse().ok()?;

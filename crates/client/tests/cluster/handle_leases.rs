@@ -160,7 +160,8 @@ fn a_shared_save_to_an_unlinked_file_converges_with_a_remote_rename_or_delete() 
             }
             fixture.cluster.simulation.heal_network();
             fixture.sleep(Duration::from_secs(20)).await;
-            assert_eq!(fixture.read_converged_files("").await, [(name.into(), "01".into())]);
+            let expected = is_renamed.then(|| (name.into(), "01".into()));
+            assert_eq!(fixture.read_converged_files("").await, expected.as_slice());
             let report = pandofs_fsck::check_cluster(&fixture.cluster.administrator).await;
             assert!(report.is_clean() && report.are_digests_equal(), "{report:#?}");
         });

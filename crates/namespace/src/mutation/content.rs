@@ -4,7 +4,9 @@ use std::ops::ControlFlow;
 
 use bytes::Bytes;
 use pandofs_chunks::{ChunkEpochs, Manifest};
-use pandofs_crdt::{AttributeUpdate, Call, Content, FileChange, FileKind, FileTime, Inode, Location, Plan, Stamp};
+use pandofs_crdt::{
+    AttributeUpdate, Call, Content, FileChange, FileKind, FileTime, Inode, Location, Plan, Release, Stamp,
+};
 use pandofs_protocol::limits::MAX_SYMLINK_BYTES;
 use pandofs_protocol::{
     AccessMask, Attributes, Capability, Commit, CommitOutcome, Create, Error, NameHash, NewContent, NewFile, OpenFile,
@@ -141,6 +143,9 @@ impl Mutation<'_, '_> {
         let observed = replaced.map(|version| version.timestamp).collect();
         let observed_unlinks = file.record.list_observed_unlinks(self.service.store.site);
         let update = attributes.unwrap_or_default().observe_ownership(&file.record.attributes.ownership);
+        let own_tombstone =
+            file.record.tombstones.iter().rfind(|each| each.removed_at.origin == self.service.store.site);
+        let mut tombstone = own_tombstone.expect("this site has unlinked the file").clone();
         let mut plan = self.plan_deleted_file_update(file, update);
         let stamp = get_next_stamp(&plan);
         append_file_change(&mut plan, inode, stamp, |_| FileChange::Write {
@@ -149,6 +154,15 @@ impl Mutation<'_, '_> {
             content,
             mtime,
             copy_inode,
+        });
+        // The unlink is repeated for the new version, which would otherwise race the unlinks and edits of other sites.
+        tombstone.observed_versions.retain(|version| version.origin != stamp.timestamp.origin);
+        tombstone.observed_versions.push(stamp.timestamp);
+        let (stamp, release) = (get_next_stamp(&plan), Release::HiddenWithoutLink);
+        append_file_change(&mut plan, inode, stamp, |_| FileChange::Unlink {
+            observed: Vec::new(),
+            tombstone,
+            release,
         });
         Ok(plan)
     }

@@ -1,0 +1,30 @@
+#!/usr/bin/env python3
+"""A logger at austin has a log open with O_WRONLY | O_APPEND, beside a `tail -f`. Munich appends a line. The reader calls `fstat`.
+The logger then truncates its log and goes on. Control: no `fstat`. Right outcome: the version of munich still exists."""
+
+import os
+from pathlib import Path
+
+from common import IS_CONTROL, Cluster, Result, run_case
+
+
+def check_file(work_directory: Path) -> Result:
+    cluster = Cluster(work_directory, "--sites 2 --shards 2 --mounts 2")
+    austin, munich = cluster.get_mount("austin"), cluster.get_mount("munich")
+    (austin / "log").write_bytes(b"old;")
+    logger, reader = os.open(austin / "log", os.O_WRONLY | os.O_APPEND), os.open(austin / "log", os.O_RDONLY)
+    cluster.sync_sites()
+    with open(munich / "log", "ab") as file:
+        file.write(b"munich;")
+    cluster.sync_sites()
+    if not IS_CONTROL:
+        os.fstat(reader)
+    os.ftruncate(logger, 0)
+    os.write(logger, b"new;")
+    os.close(logger)
+    cluster.sync_sites()
+    contents = sorted(path.read_bytes() for path in munich.glob("log*"))
+    return Result(contents == [b"new;", b"old;munich;"], f"{contents=}")
+
+
+run_case(check_file)

@@ -17,4 +17,6 @@ Two designs avoid the wait, and neither was built. If each start needed a majori
 second history. That needs a durable record of every site's starts, and does not cover a copy of a running site. A new origin id for each start is
 safe, but changes every version vector and inode number.
 
+The fix of `bug-k4-restore-before-first-contact.md` does not change this argument, and adds sites that have never started to those that are awaited.
+
 **Workaround.** `pandofs site resume`. The case is listed as expected to fail.

@@ -8,6 +8,5 @@ Model testers noted these from reading the code, or saw them once. Each still ha
 | Commands | `ok-to-stop` and `accept-loss` do not check the cluster file |
 | Commands | `status` reports no leader if only its own machine cannot reach it |
 | Checkers | No history covers permissions, the loss of a site, or full and corrupt disks |
-| Checkers | One history had refusals only after 19.6 s in a split site |
-| Checkers | A write with a quorum took 8.9 s under link faults, with a debug build |
 | Mounts | After a failover, another mount can claim a file first that three mounts map in turn under `flock`. The former claimant is then fenced (`EIO`, `SIGBUS`), and loses stores that it has not synced |
+| Nodes | With two restored replicas of one shard, 3 of 19 random restores left it without a leader. In one, `status` named a running node for `accept-loss` |

@@ -110,6 +110,12 @@ impl NodeConfig {
         NodeAddresses { metadata: self.address.clone(), data: self.data_address.clone() }
     }
 
+    pub fn has_any_address(&self, addresses: [&str; 2]) -> bool {
+        addresses
+            .iter()
+            .any(|each| each.eq_ignore_ascii_case(&self.address) || each.eq_ignore_ascii_case(&self.data_address))
+    }
+
     /// The request that registers this node with its site.
     pub fn create_addition(&self, node_index: u16) -> MapChange {
         let addresses = self.get_addresses();
@@ -163,6 +169,13 @@ impl ClusterConfig {
 
     pub fn find_node(&self, node: NodeId) -> Option<&NodeConfig> {
         Some(self.list_site_nodes(node.site).nth(node.index.into())?.1)
+    }
+
+    /// Whether `node` was removed, and a later node has one of its addresses.
+    pub fn is_replaced(&self, node: NodeId) -> bool {
+        let mut nodes = self.list_site_nodes(node.site).skip(node.index.into()).map(|(_, config)| config);
+        let Some(removed) = nodes.next() else { return false };
+        nodes.any(|later| later.reuses_addresses && removed.has_any_address([&later.address, &later.data_address]))
     }
 
     /// The `HOST:PORT` on which `node` serves `plane`, or `None` if there is no such node.

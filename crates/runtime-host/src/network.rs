@@ -200,11 +200,14 @@ impl HostNetwork {
         }
     }
 
-    /// `None` if the node is neither in the cluster file nor in a known map.
+    /// `None` if the node is neither in the cluster file nor in a known map, or another has its address.
     fn find_peer(&self, destination: LoopAddress, channel: Channel, plane: Plane) -> Option<Rc<Peer>> {
         let (node, key) = (destination.node, (destination, channel));
         if let Some(peer) = self.peers.borrow().get(&key) {
             return Some(peer.clone());
+        }
+        if self.config.is_replaced(node) {
+            return None;
         }
         let mapped = self.map_cache.find_addresses(node);
         let address = self.config.find_address(node, plane).or_else(|| Some(mapped.as_ref()?.get_address(plane)))?;

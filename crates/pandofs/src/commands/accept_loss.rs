@@ -4,13 +4,18 @@ use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use clap::Args;
+use futures_util::future::join_all;
 use pandofs_runtime_host::{Identity, run_with_router};
 use pandofs_server::{AcceptedLoss, accept_loss, get_node_status};
+use pandofs_transport::Service;
 
 use crate::arguments::ClusterArgument;
 use crate::output::print_line;
 
 const CALL_TIMEOUT: Duration = Duration::from_secs(5);
+const LEADER_TIMEOUT: Duration = Duration::from_secs(10);
+/// A mount refuses calls at once until its own probe has found the leader.
+const CLIENT_RECOVERY_TIME: Duration = Duration::from_millis(500);
 
 /// Let the shards that wait for a node continue without it, at the risk of losing writes
 ///
@@ -46,6 +51,22 @@ impl AcceptLossCommand {
                 silent_names.join(", ")
             );
             ensure!(!shards.is_empty(), "no shard waits for {name}");
+            let find_leader = |&shard| {
+                router.call_with_retries::<_, ()>(
+                    lost.site,
+                    shard,
+                    Service::Leadership,
+                    &(),
+                    CALL_TIMEOUT,
+                    LEADER_TIMEOUT,
+                )
+            };
+            let missing_count =
+                join_all(shards.iter().map(find_leader)).await.into_iter().filter(Result::is_err).count();
+            if missing_count > 0 {
+                print_line(format_args!("Shards that have no leader yet: {missing_count}. See `pandofs status`."))?;
+            }
+            router.runtime.sleep(CLIENT_RECOVERY_TIME).await;
             Ok(())
         })?
     }

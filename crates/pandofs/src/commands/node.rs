@@ -126,10 +126,7 @@ fn is_reusing_addresses(cluster: &ClusterDirectory, site: SiteId, name: &str, ad
     let is_removed = |node: NodeId| {
         node.site == site && map.find_node(node.index).is_some_and(|record| record.state == NodeState::Removed)
     };
-    let is_requested = |used: &str| addresses.iter().any(|address| address.eq_ignore_ascii_case(used));
-    let is_holder = |config: &NodeConfig| {
-        config.name != name && (is_requested(&config.address) || is_requested(&config.data_address))
-    };
+    let is_holder = |config: &NodeConfig| config.name != name && config.has_any_address(addresses);
     let mut holders = cluster.get_config().list_nodes().filter(|(_, config)| is_holder(config)).peekable();
     Ok(holders.peek().is_some() && holders.all(|(node, _)| is_removed(node)))
 }

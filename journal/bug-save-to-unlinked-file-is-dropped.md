@@ -1,4 +1,4 @@
-# Saves to an unlinked file were dropped although they could be read
+# Saves to an unlinked file were dropped although they could be read (partly open)
 
 Found by model testers, as two leads.
 
@@ -6,10 +6,15 @@ Found by model testers, as two leads.
   mount missed such appends if it had just opened the file.
 - **Cause.** Writers committed an unlinked file only while a second client had leased it. An open from the cache has no
   lease for 0.3 s, and a later merge is not known at all.
-- **Fix.** They always commit, for as long as the record exists. The commit repeats the unlink, so it merges like a save
+- **Fix.** They commit, for as long as the record exists. The commit repeats the unlink, so it merges like a save
   from before that. Without this step it revived a file that another site had deleted too (`file_deleted_at_all_sites_returns.py`).
 - **Failed first.** Sending each first open to the node made the leases exact, but cost a round trip in
   `repeated_reads_need_no_node`, and did not cover the rename.
-- **Cost.** An unlinked scratch file costs as much as a named one: it is committed and replicated, and its `close` can fail.
+- **Open.** A file that has never had content, and that no other client leases, is not committed
+  (`rescued_empty_file_misses_saves.py`, expected to fail), so by reading a reader can also miss its saves in those 0.3 s.
+  Committing it too was tried and undone: while a peer was cut off, the
+  tombstones of closed `tmpfile` files filled the disks, with no name left to truncate (`scratch_files_fill_cut_off_site.py`,
+  `the_record_of_an_anonymous_file_gets_no_data`).
+- **Cost.** Any other unlinked file costs as much as a named one: it is committed and replicated, and its `close` can fail.
 - **Test.** `a_save_after_a_local_unlink_survives_a_remote_rename_that_arrives_after_the_close`,
   `a_reader_that_has_just_opened_a_cached_file_sees_the_appends_after_its_unlink`, `writer_of_unlinked_file_misses_save.py`.

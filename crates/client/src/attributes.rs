@@ -88,7 +88,7 @@ impl Client {
                 && let Some(TimeUpdate::At(mtime)) = mtime
                 && is_owner
                 && state.is_dirty()
-                && !state.is_purged.get()
+                && !state.is_private.get()
             {
                 self.start_effect()?;
                 state.set_mtime(self.thread, mtime, FileTime::from_nanoseconds(self.get_runtime().get_wall_time()));

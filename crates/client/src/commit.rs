@@ -90,7 +90,7 @@ impl Client {
             loop {
                 client.get_runtime().sleep(COMMIT_DELAY).await;
                 let Some(state) = state.upgrade() else { return };
-                if !state.is_dirty() || state.is_purged.get() || state.check_not_fenced().is_err() {
+                if !state.is_dirty() || state.is_private.get() || state.check_not_fenced().is_err() {
                     return state.has_commit_timer.set(false);
                 }
                 // The holder of the lock may have been a failed `close`, whose edits are discarded.
@@ -181,8 +181,8 @@ impl Client {
                 }
                 Ok(CommitOutcome::Truncated) => self.clear_base(state).await,
                 Ok(CommitOutcome::TruncationPending(_)) => Box::pin(self.follow_truncation(state)).await?,
-                Ok(CommitOutcome::Deleted(_)) => state.mark_purged(),
-                Err(Error::Namespace(NamespaceError::StaleInode)) if state.is_unlinked.get() => state.mark_purged(),
+                Ok(CommitOutcome::Deleted(_)) => state.mark_private(),
+                Err(Error::Namespace(NamespaceError::StaleInode)) if state.is_unlinked.get() => state.mark_private(),
                 Err(Error::Namespace(NamespaceError::AlreadyRevived)) => {
                     self.check_location(&Rc::downgrade(state)).await?
                 }
@@ -225,7 +225,7 @@ impl Client {
             state.observe_attributes(current.attributes, false);
             return Ok(None);
         }
-        if state.is_purged.get() && state.is_dirty() || state.has_edits_in_base.get() || state.executor_count.get() > 0
+        if state.is_private.get() && state.is_dirty() || state.has_edits_in_base.get() || state.executor_count.get() > 0
         {
             return Ok(Some(current));
         }

@@ -77,13 +77,13 @@ impl Client {
         if !state.is_dirty() {
             return Ok(());
         }
-        if state.is_purged.get() {
+        if state.is_private.get() {
             // A merge can have given the file a name again.
             self.check_location(&Rc::downgrade(state)).await?;
         }
         self.wait_for_barrier(trigger, Some(state)).await?;
         state.check_not_fenced()?;
-        if state.is_purged.get() && state.editor.needs_commit() {
+        if state.is_private.get() && state.editor.needs_commit() {
             // No version is needed, but the edits must not accumulate in memory.
             let mut unresolved = state.version_lock.lock().await;
             self.send_commit(state, &mut unresolved).await?;

@@ -509,7 +509,7 @@ impl File {
             }
         })?;
         if state.editor.get_dirty_bytes() >= COMMIT_INTERVAL_BYTES
-            && !state.is_purged.get()
+            && !state.is_private.get()
             && !state.has_background_commit.replace(true)
         {
             self.start_commit(Trigger::Timer);

@@ -72,8 +72,8 @@ pub(crate) struct FileState {
     pub executor_count: Cell<usize>,
     /// This site has removed the last name, as of the last reply.
     pub is_unlinked: Cell<bool>,
-    /// A commit has also found no record. Edits are then visible only to the handles of this state.
-    pub is_purged: Cell<bool>,
+    /// A commit has also found it purged or anonymous. Edits are then visible only to the handles of this state.
+    pub is_private: Cell<bool>,
     /// The base of the editor has edits that no version holds.
     pub has_edits_in_base: Cell<bool>,
     /// Since the last refresh, the record has changed in a way that can include its deletion and return.
@@ -136,7 +136,7 @@ impl FileState {
             has_abandoned_edits: Cell::new(false),
             executor_count: Cell::new(0),
             is_unlinked: Cell::new(false),
-            is_purged: Cell::new(false),
+            is_private: Cell::new(false),
             has_edits_in_base: Cell::new(false),
             may_be_revived: Cell::new(false),
             reported_version: Cell::new((Some(file.content.version), file.attributes.ctime)),
@@ -206,7 +206,7 @@ impl FileState {
 
     /// Whether the file has edits that a commit would make visible to others.
     pub fn is_savable(&self) -> bool {
-        self.is_dirty() && !self.is_purged.get() && !self.is_fenced.get() && !self.has_abandoned_edits.get()
+        self.is_dirty() && !self.is_private.get() && !self.is_fenced.get() && !self.has_abandoned_edits.get()
     }
 
     pub fn record_edit(self: &Rc<Self>, thread: ThreadId, now: FileTime) {
@@ -284,7 +284,7 @@ impl FileState {
     pub fn observe_version(&self, current: &Attributes) {
         // A concurrent rename, link or write at another site can undo the unlink.
         self.is_unlinked.update(|is_unlinked| is_unlinked && current.link_count == 0);
-        self.is_purged.set(false);
+        self.is_private.update(|is_private| is_private && current.link_count == 0);
         self.may_be_revived.update(|may_be_revived| may_be_revived || current.ctime != self.base.get().ctime);
         if self.reported_version.replace((current.version, current.ctime)) != (current.version, current.ctime) {
             self.is_diverged.set(false);
@@ -306,9 +306,9 @@ impl FileState {
         Some(self.apply_edits(attributes))
     }
 
-    pub fn mark_purged(&self) {
+    pub fn mark_private(&self) {
         self.is_unlinked.set(true);
-        self.is_purged.set(true);
+        self.is_private.set(true);
     }
 
     /// Fails the existing handles from now on. New ones get another state.
@@ -388,7 +388,7 @@ impl FileState {
         self.table.record_change(previous);
         self.base.set(Attributes { size, allocated_bytes, mtime, version, ..current });
         self.is_unlinked.set(false);
-        self.is_purged.set(false);
+        self.is_private.set(false);
         self.is_diverged.set(false);
         self.get_locks().record_successor(current.inode);
         if !self.is_fenced.get() {
@@ -401,7 +401,7 @@ impl FileState {
 
 impl Drop for FileState {
     fn drop(&mut self) {
-        if self.is_dirty() && !self.is_purged.get() {
+        if self.is_dirty() && !self.is_private.get() {
             tracing::warn!(inode = ?self.get_inode(), "discarding edits that could not be committed");
         }
         self.table.remove_dirty_state(self);

@@ -41,7 +41,7 @@ impl Client {
         let representative = known.representative.or(Some(inode));
         state.follow_revival(Attributes { inode: location.inode, representative, link_count, ..known });
         state.is_unlinked.set(location.is_local_unlink);
-        state.is_purged.set(false);
+        state.is_private.update(|is_private| is_private && location.is_local_unlink);
         state.located_at.set(located_at);
         state.last_location.replace(Some(Location::new(location.parent, location.name)));
         if state.is_savable() {

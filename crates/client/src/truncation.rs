@@ -36,7 +36,7 @@ impl File {
         let (caller, state) = (self.get_caller(), &self.state);
         if !self.is_writable() {
             return Err(Error::WrongAccessMode);
-        } else if size == 0 && !state.is_purged.get() {
+        } else if size == 0 && !state.is_private.get() {
             match self.apply_edit(async || self.announce_truncation().await).await {
                 Err(error) if error == Error::Contended || error.is_not_found() => {}
                 result => return result,

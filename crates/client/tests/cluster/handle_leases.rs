@@ -204,12 +204,29 @@ fn a_save_after_a_local_unlink_survives_a_remote_rename_that_arrives_after_the_c
         let client = fixture.create_client(AUSTIN);
         fixture.sleep(Duration::from_secs(10)).await;
         let file = client.create_and_open(Inode::ROOT, b"f", 0o644, OpenOptions::WRITE).await.unwrap();
+        append_and_sync(&file, "0").await;
         fixture.cluster.wait_for_replication().await;
         fixture.cluster.simulation.cut_link(AUSTIN, MUNICH);
         client.remove_file(Inode::ROOT, b"f").await.unwrap();
         rename_path(&fixture.create_client(MUNICH), "f", "g").await;
         file.append(b"1").await.and(file.close().await).unwrap();
         fixture.cluster.simulation.heal_network();
-        assert_eq!(fixture.read_converged_files("").await, [("g".into(), "1".into())]);
+        assert_eq!(fixture.read_converged_files("").await, [("g".into(), "01".into())]);
+    });
+}
+
+#[test]
+fn the_record_of_an_anonymous_file_gets_no_data() {
+    run_test(10, async |fixture| {
+        let client = fixture.create_client(AUSTIN);
+        let file = client.create_and_open(Inode::ROOT, b"f", 0o644, OpenOptions::READ_WRITE).await.unwrap();
+        client.remove_file(Inode::ROOT, b"f").await.unwrap();
+        append_and_sync(&file, "old").await;
+        file.set_size(0).await.unwrap();
+        fixture.sleep(Duration::from_secs(20)).await;
+        append_and_sync(&file, "new").await;
+        assert_eq!(read_whole_file(&file).await, "new");
+        let stored = fixture.create_client(AUSTIN).get_attributes(file.get_known_attributes().inode).await.unwrap();
+        assert_eq!(stored.size, 0);
     });
 }

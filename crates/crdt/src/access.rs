@@ -36,6 +36,12 @@ impl Ownership {
     pub fn restrict_mode(self, other: Self) -> Self {
         Self { mode: self.mode & other.mode | (self.mode | other.mode) & STICKY_BIT, ..self }
     }
+
+    /// Like [`Self::restrict_mode`], but if `part` has another group, any user can be inside or outside that.
+    fn restrict_to_part(self, part: Self) -> Self {
+        let mask = if part.gid == self.gid { !0 } else { !0o077 | ((part.mode >> 3 & part.mode & 0o7) * 0o011) };
+        Self { mode: self.restrict_mode(part).mode & mask, ..self }
+    }
 }
 
 /// Identifies an assignment within its register.
@@ -61,6 +67,8 @@ pub enum AssignmentKind {
     UnionRestriction,
     /// Like `Creator`, for a file. In a conflict copy, it races the inherited assignments that it has not observed.
     FileCall,
+    /// Only in the ids that a call has observed: a [`UnionAccess`].
+    UnionAccess,
 }
 
 impl AssignmentId {
@@ -175,13 +183,8 @@ fn combine_strictly(parts: impl Iterator<Item = Current> + Clone) -> Option<Curr
     };
     let (mut combined, mut set_gid) = (Ownership { uid, ..group.value }, 0);
     for Current { value, .. } in parts {
-        combined = combined.restrict_mode(value);
-        if value.gid == combined.gid {
-            set_gid |= value.mode & SET_GID_BIT;
-        } else {
-            // Any user can be inside or outside this part's group.
-            combined.mode &= !0o077 | ((value.mode >> 3 & value.mode & 0o7) * 0o011);
-        }
+        combined = combined.restrict_to_part(value);
+        set_gid |= if value.gid == combined.gid { value.mode & SET_GID_BIT } else { 0 };
     }
     Some(Current { id, value: Ownership { mode: combined.mode | set_gid, ..combined }, id_changes })
 }
@@ -301,7 +304,7 @@ impl AccessRegister {
         let previous = self.resolve_assignments().map(|each| each.id_changes).unwrap_or_default();
         let id_update = IdUpdate { previous, changes_uid: new.uid != shown.uid, changes_gid: new.gid != shown.gid };
         ObservedOwnership {
-            ids: self.list_current_ids(),
+            ids: self.list_current_ids().into_iter().chain(self.list_union_access_ids()).collect(),
             kind,
             id_update,
             excluded_copies: self.detached_copies.clone(),
@@ -319,15 +322,19 @@ impl AccessRegister {
         let id = AssignmentId { priority: Priority::Assigned(timestamp), kind };
         let id_changes = observed.map(|observed| observed.id_update.to_changes(timestamp)).unwrap_or_default();
         self.merge_assignment(Assignment { id, value: Some(value), id_changes });
-        observed
-            .into_iter()
-            .flat_map(|observed| &observed.ids)
-            .for_each(|&id| self.merge_assignment(Assignment::new(id, None)));
+        for &id in observed.into_iter().flat_map(|observed| &observed.ids) {
+            match id {
+                AssignmentId { priority: Priority::Assigned(at), kind: AssignmentKind::UnionAccess } => {
+                    self.merge_union_access(at, &UnionAccess::default())
+                }
+                _ => self.merge_assignment(Assignment::new(id, None)),
+            }
+        }
     }
 
     pub fn merge(&mut self, other: &Self) {
         other.assignments.iter().for_each(|&assignment| self.merge_assignment(assignment));
-        self.merge_union_accesses(other);
+        other.union_accesses.iter().for_each(|(timestamp, access)| self.merge_union_access(*timestamp, access));
     }
 
     /// The kind of a call on this file. A register that has dropped its inherited assignments must drop later ones too.

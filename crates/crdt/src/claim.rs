@@ -47,6 +47,15 @@ impl Claim {
         self.copy_of.unwrap_or(self.inode)
     }
 
+    /// Whether the claim gets a suffix even if its name is free. A write to a free name must not reach the backup of a replaced file.
+    pub(crate) fn needs_suffix(&self) -> bool {
+        self.copy_of.is_some() || self.is_replacement()
+    }
+
+    pub(crate) fn is_replacement(&self) -> bool {
+        self.timestamp.sequence == Timestamp::REPLACEMENT_SEQUENCE
+    }
+
     pub fn is_directory(&self) -> bool {
         self.kind == FileKind::Directory
     }

@@ -18,7 +18,7 @@ pub struct Entry {
     /// The visible name.
     pub name: Name,
     pub claim: Claim,
-    /// Another claim has the same literal name.
+    /// Another claim has the same literal name. The links that replacements revive do not count.
     pub is_contested: bool,
 }
 
@@ -93,12 +93,16 @@ pub fn assign_names(mut claims: Vec<Claim>, site_names: &[String]) -> Vec<Entry>
     claims.sort_unstable_by_key(Claim::get_priority);
     let mut claim_counts: HashMap<Name, usize> = HashMap::default();
     for claim in &claims {
-        *claim_counts.entry(claim.location.name.clone()).or_default() += 1;
+        *claim_counts.entry(claim.location.name.clone()).or_default() += usize::from(!claim.is_replacement());
     }
     let mut used_names = HashSet::default();
     let (winners, losers): (Vec<_>, Vec<_>) =
-        claims.into_iter().partition(|claim| claim.copy_of.is_none() && used_names.insert(claim.location.name.clone()));
-    let create_entry = |name, claim: Claim| Entry { name, is_contested: claim_counts[&claim.location.name] > 1, claim };
+        claims.into_iter().partition(|claim| !claim.needs_suffix() && used_names.insert(claim.location.name.clone()));
+    let create_entry = |name, claim: Claim| Entry {
+        name,
+        is_contested: !claim.is_replacement() && claim_counts[&claim.location.name] > 1,
+        claim,
+    };
     let mut entries: Vec<_> =
         winners.into_iter().map(|claim| create_entry(claim.location.name.clone(), claim)).collect();
     // The copies of one file have equal suffixes, so each continues from the ordinal of the previous one.
@@ -194,7 +198,7 @@ fn update_uncontested_names<S: EntrySource>(
         for (_, change) in name_changes {
             holder = match change.borrow() {
                 ClaimChange::Remove(claim) if holder == Some(claim) => None,
-                ClaimChange::Add(claim) if holder.is_none() && claim.copy_of.is_none() => Some(claim),
+                ClaimChange::Add(claim) if holder.is_none() && !claim.needs_suffix() => Some(claim),
                 _ => return Ok(false),
             };
         }

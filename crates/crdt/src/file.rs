@@ -100,6 +100,9 @@ pub struct Version {
 }
 
 impl Version {
+    /// In `observed_unlinks`. A write of data directory version 1 or 2 lacks it, and revives the name of the newest unlink.
+    pub const UNLINK_FILTER_MARK: Timestamp = Timestamp { time: 0, origin: SiteId(0), sequence: 0 };
+
     fn new(timestamp: Timestamp, content: Content, mtime: Register<FileTime>) -> Self {
         Self { timestamp, content, mtime, copy_inode: None, release: Release::None, observed_unlinks: Vec::new() }
     }
@@ -153,7 +156,7 @@ impl Tombstone {
         matches!(self.link.link_id, LinkId::Derived { timestamp, .. } if timestamp == self.removed_at)
     }
 
-    /// False for a replacement that follows a rename.
+    /// False for a replacement that follows an earlier rename or unlink.
     fn is_unlink(&self) -> bool {
         !self.follows_backup() || self.link.timestamp == self.removed_at
     }
@@ -369,15 +372,21 @@ impl FileRecord {
 
     /// The newest unlink, if the file has no link left and an edit raced any unlink.
     pub fn find_reviving_tombstone(&self) -> Option<&Tombstone> {
+        let is_pinned = |each: &Tombstone| each.follows_backup() && self.materialized.contains(&each.removed_at);
         let has_raced = |version: &Version| {
-            !version.is_released() && self.tombstones.iter().any(|tombstone| version.is_concurrent_with(tombstone))
+            !version.is_released()
+                && self.tombstones.iter().any(|each| !is_pinned(each) && version.is_concurrent_with(each))
         };
         self.find_last_unlink().filter(|_| self.links.is_empty() && self.versions.iter().any(has_raced))
     }
 
-    /// The tombstone with the last name of a deleted file.
+    /// The tombstone with the last name of a file without links. It is not one that the writer of the head had seen removed.
     pub fn find_last_unlink(&self) -> Option<&Tombstone> {
-        self.tombstones.iter().rfind(|tombstone| tombstone.is_unlink())
+        let mut unlinks = self.tombstones.iter().filter(|tombstone| tombstone.is_unlink());
+        let head = self.get_head_version().filter(|head| head.observed_unlinks.contains(&Version::UNLINK_FILTER_MARK));
+        let unobserved =
+            head.and_then(|head| unlinks.clone().rfind(|each| !head.observed_unlinks.contains(&each.removed_at)));
+        unobserved.or(unlinks.next_back())
     }
 
     /// What a write at `writer` has merged: the `removed_at` of each tombstone, and each rename that a replacement can follow.
@@ -386,14 +395,15 @@ impl FileRecord {
         let is_listed = |placement: &Timestamp| {
             placement.origin != writer
                 && self.get_head_version().is_some_and(|head| {
-                    head.is_released()
-                        || head.timestamp.origin == placement.origin && head.timestamp != *placement
-                        || head.observed_unlinks.contains(placement)
+                    head.is_released() || head.timestamp.origin == placement.origin && head.timestamp != *placement
                 })
         };
         let links = self.links.iter().chain(self.tombstones.iter().map(|tombstone| &tombstone.link));
-        let renames = list_newest_timestamps(links.map(|link| link.timestamp).filter(is_listed));
-        self.tombstones.iter().map(|tombstone| tombstone.removed_at).chain(renames).collect()
+        let inherited = self.get_head_version().into_iter().flat_map(|head| &head.observed_unlinks).copied();
+        let inherited = inherited.filter(|each| each.origin != writer && *each != Version::UNLINK_FILTER_MARK);
+        let renames = list_newest_timestamps(links.map(|link| link.timestamp).filter(is_listed).chain(inherited));
+        let mark = self.tombstones.first().and(Some(Version::UNLINK_FILTER_MARK));
+        self.tombstones.iter().map(|tombstone| tombstone.removed_at).chain(renames).chain(mark).collect()
     }
 
     /// Whether the file has no name. The record remains until no concurrent operation can arrive.
@@ -418,13 +428,11 @@ impl FileRecord {
         for tombstone in self.find_reviving_tombstone().into_iter().chain(self.list_raced_replacements()) {
             probe!("crdt.file_revived");
             let mut link = tombstone.link.clone();
-            if let Some(backup) = links.first()
-                && tombstone.follows_backup()
-                && backup.location.parent != link.location.parent
-            {
-                // With the lower sequence, the link loses the name to the backup.
-                (link.location, link.timestamp) =
-                    (backup.location.clone(), Timestamp { sequence: 0, ..backup.timestamp });
+            if let Some(backup) = links.first().filter(|_| tombstone.follows_backup()) {
+                link.timestamp.sequence = Timestamp::REPLACEMENT_SEQUENCE;
+                if backup.location.parent != link.location.parent {
+                    link.location = backup.location.clone();
+                }
             }
             links.extend(links.iter().all(|other| other.link_id != link.link_id).then_some(link));
         }

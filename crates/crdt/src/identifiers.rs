@@ -51,6 +51,8 @@ pub struct Timestamp {
 impl Timestamp {
     /// Data directory version 1 counted from 0, so its placements can be told from later ones.
     pub const FIRST_SEQUENCE: u32 = 96;
+    /// No operation has it. It marks the further link that a replacement revives.
+    pub const REPLACEMENT_SEQUENCE: u32 = u32::MAX;
 }
 
 /// Identifies one hard link of a file across renames.

@@ -131,7 +131,8 @@ pub enum TopologyLock {
     Write(Inode),
 }
 
-/// A name from which a call at this site has renamed the regular file `inode`. It matters until that rename is stable.
+/// A name that a rename or unlink at this site has taken from the regular file `inode`, which kept another. It matters until
+/// that call is stable.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct VacatedName {
     pub inode: Inode,
@@ -160,6 +161,9 @@ pub trait View: EntrySource {
 
     /// The newest [`Plan::vacated_name`] with that name, in any member of the union of its parent.
     fn read_vacated_name(&mut self, location: &Location) -> Result<Option<VacatedName>, Self::Error>;
+
+    /// A timestamp through which this site has merged the operations of `origin`.
+    fn get_merged_time(&self, origin: SiteId) -> u64;
 
     /// The state of `location.parent`, which must not change until the transaction ends. The name selects a partition.
     fn read_parent_state(&mut self, location: &Location) -> Result<DirectoryState, Self::Error>;

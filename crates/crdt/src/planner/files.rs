@@ -5,8 +5,8 @@ use super::reader::PlanResult;
 use super::{PlanError, VacatedName, View};
 use crate::file::list_newest_timestamps;
 use crate::{
-    AttributeUpdate, Change, Claim, Content, Entry, FileChange, FileKind, FileRecord, FileTime, Inode, Link, LinkId,
-    Location, PinTarget, RecordPart, Release, Timestamp, Tombstone, Version,
+    AssignmentKind, AttributeUpdate, Change, Claim, Content, Entry, FileChange, FileKind, FileRecord, FileTime, Inode,
+    Link, LinkId, Location, PinTarget, RecordPart, Release, Timestamp, Tombstone, Version,
 };
 
 impl<V: View> Draft<'_, '_, V> {
@@ -28,7 +28,12 @@ impl<V: View> Draft<'_, '_, V> {
             let is_obsolete = are_unlinks_stable && record.is_hidden(version) && !record.is_hidden(head);
             is_obsolete || version.copy_inode.is_none() || base.is_some_and(|base| base.content == version.content)
         });
-        let observed_unlinks = record.list_observed_unlinks(origin);
+        let (mut observed_unlinks, author) = (record.list_observed_unlinks(origin), head.timestamp.origin);
+        // The rename of another site can have removed the placement of the head's author.
+        if author != origin && record.links.iter().any(|link| link.timestamp.origin != author) {
+            let time = self.reader.view.get_merged_time(author);
+            observed_unlinks.push(Timestamp { time, origin: author, sequence: u32::MAX });
+        }
         let change = FileChange::Write { observed, observed_unlinks, content: content.clone(), mtime, copy_inode };
         self.emit_operation(inode, NO_PARENTS, Change::File(change))
     }
@@ -46,6 +51,10 @@ impl<V: View> Draft<'_, '_, V> {
         let mut update = update.clone().observe_ownership(&record.attributes.ownership);
         if let Some(observed) = &mut update.observed_ownership {
             observed.excluded_copies.retain(|copy| copies.binary_search(copy).is_err());
+            // A call on a copy that a user has renamed overrides the changes of its former file.
+            if record.materialized.iter().all(|&pinned| record.links.iter().all(|link| link.timestamp != pinned)) {
+                observed.kind = AssignmentKind::Creator;
+            }
         }
         let change = FileChange::SetAttributes { update, version };
         for (copy, register) in record.list_inherited_access(timestamp, &change) {
@@ -119,6 +128,9 @@ impl<V: View> Draft<'_, '_, V> {
         let release = if observed.len() == record.links.len() { Release::HiddenWithoutLink } else { Release::None };
         if is_replacing && release == Release::None {
             tombstone = tombstone.into_replacement(claim.inode, removed_at);
+        } else if release == Release::None && claim.kind == FileKind::Regular {
+            let vacated = VacatedName { inode: claim.inode, renamed_at: removed_at };
+            self.vacated_name = Some((tombstone.link.location.clone(), vacated));
         }
         self.emit_operation(claim.inode, parents, Change::File(FileChange::Unlink { observed, tombstone, release }))
     }
@@ -176,9 +188,6 @@ impl<V: View> Draft<'_, '_, V> {
     /// Follows the placement of `new_inode` at `location`. If this site has renamed another file from there, a write that has
     /// raced the rename was meant for that name. It revives a link, so that the next save cannot replace it with the backup.
     pub fn record_replacement(&mut self, new_inode: Inode, location: &Location) -> PlanResult<(), V> {
-        if self.load_file(new_inode)?.kind != FileKind::Regular {
-            return Ok(());
-        }
         let Some(VacatedName { inode, renamed_at }) = self.reader.view.read_vacated_name(location)? else {
             return Ok(());
         };

@@ -298,10 +298,11 @@ impl History<'_> {
 
             let name_count = entries.iter().filter(|other| other.claim.inode == inode).count();
             assert_eq!(name_count, site.files.get(&inode).map_or(1, FileRecord::get_link_count));
-            assert_eq!(
-                entry.is_contested,
-                entries.iter().filter(|other| other.claim.location == claim.location).count() > 1
-            );
+            let is_competitor = |other: &&Entry| {
+                other.claim.location == claim.location
+                    && other.claim.timestamp.sequence != Timestamp::REPLACEMENT_SEQUENCE
+            };
+            assert_eq!(entry.is_contested, is_competitor(&entry) && entries.iter().filter(is_competitor).count() > 1);
             assert!(entry.name.len() <= MAX_NAME_LENGTH);
         }
         assert_eq!(actual, resolve_tree(&operations, &site.site_names), "the tree differs from the oracle's");

@@ -210,9 +210,16 @@ fn resolve_file(inode: Inode, mut changes: Vec<(Timestamp, &FileChange)>) -> Vec
         let mut unobserved = versions.iter().filter(|(timestamp, _)| !has_observed(tombstone, timestamp));
         unobserved.any(|(_, version)| !is_observed(tombstone, version))
     };
-    let is_revived = links.is_empty() && has_unreleased_version && tombstones.values().any(has_raced);
+    let is_revived = links.is_empty()
+        && has_unreleased_version
+        && tombstones.values().filter(|each| !is_replacement(each) || replacements.contains(each)).any(has_raced);
     if is_revived {
-        let link = &tombstones.values().max_by_key(|each| (is_unlink(each), each.removed_at)).unwrap().link;
+        let observed = versions.values().last().unwrap().observed_unlinks;
+        let link = &tombstones
+            .values()
+            .max_by_key(|each| (is_unlink(each), !observed.contains(&each.removed_at), each.removed_at))
+            .unwrap()
+            .link;
         links.insert(link.link_id, (link.timestamp, &link.location));
     }
     let create_item = |(timestamp, location): (Timestamp, &Location)| {
@@ -233,11 +240,9 @@ fn resolve_file(inode: Inode, mut changes: Vec<(Timestamp, &FileChange)>) -> Vec
         let is_ordered = has_observed(tombstone, head) || is_observed(tombstone, version);
         if !is_ordered && !is_released(head) && !links.contains_key(&link.link_id) {
             let backup = links.values().copied().next().filter(|(_, backup)| backup.parent != link.location.parent);
-            let backup = backup.map(|(timestamp, location)| (Timestamp { sequence: 0, ..timestamp }, location));
-            items.insert(
-                link.link_id,
-                Item { is_revived: true, ..create_item(backup.unwrap_or((link.timestamp, &link.location))) },
-            );
+            let timestamp = Timestamp { sequence: u32::MAX, ..link.timestamp };
+            let location = backup.map_or(&link.location, |(_, location)| location);
+            items.insert(link.link_id, Item { is_revived: true, ..create_item((timestamp, location)) });
         }
     }
     let mut items = Vec::from_iter(items.into_values());
@@ -268,7 +273,7 @@ fn name_items(mut items: Vec<Item>, site_names: &[String]) -> BTreeMap<Location,
     });
     let (mut tree, mut losers) = (BTreeMap::new(), Vec::new());
     for item in items {
-        if item.copy_of.is_some() || tree.contains_key(&item.literal_location) {
+        if item.copy_of.is_some() || item.timestamp.sequence == u32::MAX || tree.contains_key(&item.literal_location) {
             losers.push(item);
         } else {
             tree.insert(item.literal_location.clone(), item);

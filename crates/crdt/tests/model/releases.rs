@@ -47,3 +47,11 @@ fn write_removes_a_hidden_version_once_the_unlink_is_stable() {
         assert_eq!(sites[0].files[&get_inode(&sites[0], "f")].versions.len(), version_count);
     }
 }
+
+#[test]
+fn replacement_revives_only_a_suffixed_link_for_a_racing_write() {
+    let run_calls = |lines: &[&str]| describe_tree(&run_script(&[&["p: create f zero", "merge"], lines].concat())[0]);
+    assert_eq!(run_calls(&["q: write f one", "p: mv f g; create f two; rm f"]), ["f.conflict-p=one", "g=one"]);
+    let tree = run_calls(&["p: mv f g", "merge", "q: mv g h; write h one; write h two", "p: create f new"]);
+    assert_eq!(tree, ["f=new", "h=two"]);
+}

@@ -401,6 +401,10 @@ impl View for Site {
         Ok(self.vacated_names.get(location).copied())
     }
 
+    fn get_merged_time(&self, origin: SiteId) -> u64 {
+        self.merged[origin.to_index()]
+    }
+
     fn read_parent_state(&mut self, location: &Location) -> Result<DirectoryState, Interrupt> {
         self.record_access(Access::ParentState)?;
         Ok(self.states.get(&location.parent).copied().unwrap_or_default())

@@ -44,10 +44,10 @@ pub fn resolve_file<'a>(inode: Inode, record: &'a FileRecord, claims: &mut Vec<C
     let replacements = Vec::from_iter(record.tombstones.iter().filter(is_revived_replacement));
     for tombstone @ Tombstone { link, .. } in &replacements {
         let is_moved = follows_backup(tombstone) && link.location.parent != first_link.location.parent;
-        let (location, timestamp) = match is_moved {
-            true => (&first_link.location, Timestamp { sequence: 0, ..first_link.timestamp }),
-            false => (&link.location, link.timestamp),
-        };
+        let location = if is_moved { &first_link.location } else { &link.location };
+        let sequence =
+            if follows_backup(tombstone) { Timestamp::REPLACEMENT_SEQUENCE } else { link.timestamp.sequence };
+        let timestamp = Timestamp { sequence, ..link.timestamp };
         claims.push(Claim::new((inode, link.link_id), kind, location, timestamp, true, None));
     }
     let location = &first_link.location;
@@ -84,12 +84,22 @@ fn has_raced(version: &Version, tombstone: &Tombstone) -> bool {
 
 /// The newest unlink, if no link is left and some write and some unlink did not see each other.
 fn find_reviving_tombstone(record: &FileRecord) -> Option<&Tombstone> {
-    let has_race = record.versions.iter().any(|version| record.tombstones.iter().any(|each| has_raced(version, each)));
+    let is_excluded = |tombstone: &Tombstone| {
+        let timestamps = [Version::UNLINK_FILTER_MARK, tombstone.removed_at];
+        list_distinct_versions(record)
+            .first()
+            .is_some_and(|head| timestamps.iter().all(|each| head.observed_unlinks.contains(each)))
+    };
+    let is_pinned = |each: &Tombstone| follows_backup(each) && record.materialized.contains(&each.removed_at);
+    let has_race = record
+        .versions
+        .iter()
+        .any(|version| record.tombstones.iter().any(|each| !is_pinned(each) && has_raced(version, each)));
     record
         .tombstones
         .iter()
         .filter(|tombstone| !follows_backup(tombstone) || tombstone.link.timestamp == tombstone.removed_at)
-        .max_by_key(|tombstone| tombstone.removed_at)
+        .max_by_key(|tombstone| (!is_excluded(tombstone), tombstone.removed_at))
         .filter(|_| has_race && record.links.is_empty())
 }
 

@@ -14,13 +14,21 @@ const MAX_SITE_NAME_LENGTH: usize = 63;
 /// The entries, sorted by parent and name. Literal names are assigned first, so no generated name displaces one.
 pub fn assign_names(mut claims: Vec<Claim>, layout: &Layout) -> impl Iterator<Item = Entry> {
     let compare_locations = |left: &Claim, right: &Claim| left.entry.get_location().cmp(&right.entry.get_location());
-    claims.sort_unstable_by(|left, right| compare_locations(left, right).then_with(|| compare_priorities(left, right)));
+    claims.sort_unstable_by(|left, right| {
+        compare_locations(left, right)
+            .then(is_replacement(left).cmp(&is_replacement(right)))
+            .then_with(|| compare_priorities(left, right))
+    });
     for directory in claims.chunk_by_mut(|left, right| left.entry.parent == right.entry.parent) {
         if rename_losers(directory, layout) {
             directory.sort_unstable_by(compare_locations);
         }
     }
     claims.into_iter().map(|claim| claim.entry)
+}
+
+fn is_replacement(claim: &Claim) -> bool {
+    claim.timestamp.sequence == Timestamp::REPLACEMENT_SEQUENCE
 }
 
 /// The lesser claim keeps the name: directories (live, then oldest), then links (newest), then copies (newest).
@@ -41,11 +49,13 @@ fn compare_priorities(left: &Claim, right: &Claim) -> Ordering {
 /// `claims` are those of one directory, sorted by name and then by priority. Returns whether any was renamed.
 fn rename_losers(claims: &mut [Claim], layout: &Layout) -> bool {
     for competitors in claims.chunk_by_mut(|left, right| left.entry.name == right.entry.name) {
-        let is_contested = competitors.len() > 1;
-        competitors.iter_mut().for_each(|claim| claim.entry.is_contested = is_contested);
+        let is_contested = competitors.iter().filter(|claim| !is_replacement(claim)).count() > 1;
+        competitors.iter_mut().for_each(|claim| claim.entry.is_contested = is_contested && !is_replacement(claim));
     }
     let is_loser = |index: usize| {
-        claims[index].copy_of.is_some() || index > 0 && claims[index - 1].entry.name == claims[index].entry.name
+        claims[index].copy_of.is_some()
+            || is_replacement(&claims[index])
+            || index > 0 && claims[index - 1].entry.name == claims[index].entry.name
     };
     let is_literal_name = |name: &[u8]| {
         let index = claims.partition_point(|claim| *claim.entry.name < *name);

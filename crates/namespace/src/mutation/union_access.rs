@@ -42,7 +42,7 @@ impl NamespaceService {
         let read_header = |&member| Header::decode(member, table.get(&RowKey::Header(member).encode()).as_deref());
         let headers = Vec::from_iter(union.members.iter().map(read_header));
         for (index, &member) in union.members.iter().enumerate() {
-            if plan_access(self.store.site, &headers, index).is_some() {
+            if plan_access(self.store.site, &headers, index, false).is_some() {
                 self.run_internal_mutation(shard, |mutation| mutation.update_union_access(shard, member)).await?;
             }
         }
@@ -50,9 +50,9 @@ impl NamespaceService {
     }
 }
 
-fn plan_access(site: SiteId, headers: &[Header], member_index: usize) -> Option<UnionAccess> {
+fn plan_access(site: SiteId, headers: &[Header], member_index: usize, adds_entry: bool) -> Option<UnionAccess> {
     let registers = Vec::from_iter(headers.iter().map(|header| &header.attributes.common.ownership));
-    registers[member_index].plan_union_access(site, &registers)
+    registers[member_index].plan_union_access(site, &registers, adds_entry)
 }
 
 impl Mutation<'_, '_> {
@@ -73,7 +73,7 @@ impl Mutation<'_, '_> {
             return Ok(());
         };
         let (shard, stamp) = (self.lock_partition(parent, NameHash::compute(&name))?.shard, get_next_stamp(plan));
-        plan.operations.extend(self.create_access_operation(shard, parent, stamp)?);
+        plan.operations.extend(self.create_access_operation(shard, parent, stamp, true)?);
         Ok(())
     }
 
@@ -82,7 +82,7 @@ impl Mutation<'_, '_> {
         let (time, origin) = (self.transaction.get_timestamp(), self.service.store.site);
         let stamp =
             Stamp { timestamp: Timestamp { time, origin, sequence: Timestamp::FIRST_SEQUENCE }, wall_time: self.now };
-        let operations = Vec::from_iter(self.create_access_operation(shard, member, stamp)?);
+        let operations = Vec::from_iter(self.create_access_operation(shard, member, stamp, false)?);
         Ok(self.apply_plan(&Plan { operations, ..Plan::default() })?)
     }
 
@@ -92,14 +92,16 @@ impl Mutation<'_, '_> {
         shard: ShardId,
         member: Inode,
         stamp: Stamp,
+        adds_entry: bool,
     ) -> CallResult<Option<Operation>> {
         let Some(union) = self.lock_header(shard, member, LockMode::Shared)?.union.clone() else { return Ok(None) };
         let headers =
             union.members.iter().map(|&each| Ok(self.lock_header(shard, each, LockMode::Shared)?.header.clone()));
         let headers = headers.collect::<CallResult<Vec<_>>>()?;
         let index = union.members.iter().position(|&each| each == member);
-        let change =
-            index.and_then(|index| plan_access(self.service.store.site, &headers, index)).map(Change::UnionAccess);
+        let change = index
+            .and_then(|index| plan_access(self.service.store.site, &headers, index, adds_entry))
+            .map(Change::UnionAccess);
         Ok(change.map(|change| Operation { inode: member, stamp, touched_parents: [None; 2], change }))
     }
 }

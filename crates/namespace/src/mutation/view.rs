@@ -10,7 +10,7 @@ use pandofs_crdt::{
 };
 use pandofs_protocol::{Error, NameHash, Redirect, get_inode_origin};
 use pandofs_store::{Interrupt, LockMode};
-use pandofs_transport::ShardId;
+use pandofs_transport::{ShardId, SiteId};
 use smallvec::SmallVec;
 
 use super::{CallResult, Mutation};
@@ -242,6 +242,10 @@ impl View for Mutation<'_, '_> {
 
     fn read_vacated_name(&mut self, location: &Location) -> CallResult<Option<VacatedName>> {
         Ok(self.find_vacated_name(location)?)
+    }
+
+    fn get_merged_time(&self, origin: SiteId) -> u64 {
+        self.service.store.shards.get_merged_timestamp(self.shard, origin)
     }
 
     fn read_parent_state(&mut self, location: &Location) -> CallResult<DirectoryState> {

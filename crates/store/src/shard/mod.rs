@@ -74,6 +74,11 @@ impl Shards {
         origin != self.site && timestamp > complete.unwrap_or(0)
     }
 
+    /// A timestamp through which this site has merged `origin`. It is 0 unless this node leads `shard`.
+    pub fn get_merged_timestamp(&self, shard: ShardId, origin: SiteId) -> u64 {
+        self.get_leader(shard).map_or(0, |leader| leader.streams.directive.borrow().merged.get(origin))
+    }
+
     pub fn is_leading(&self, shard: ShardId) -> bool {
         self.get_leader(shard).is_ok()
     }

@@ -13,3 +13,17 @@ Three alternating runs of `d3cde17` (0.2.0) and `4f01734`, on an idle machine wi
 
 A call takes 4% more CPU, and an uncached sequential read takes twice as long. Which fix causes the latter was not measured.
 The other differences are within the spread. [The entry of F129](bug-f129-catch-up-stalls-local-calls.md) has the catch-up.
+
+A later measurement of `e0f8f6c`, made in the same way:
+
+| Measure | 0.2.0 | `e0f8f6c` |
+|---|---|---|
+| CPU µs per metadata call | 808, 808, 811 | 852, 833, 840 |
+| Median latency in ms | 3.5, 3.8, 4.1 | 4.1, 3.6, 3.8 |
+| Untar, in s | 9.6, 10.7, 10.4 | 14.4, 13.0, 12.1 |
+| Write and `fsync`, in s | 1.29, 1.30, 1.20 | 1.60, 1.55, 1.54 |
+| First read, in s | 0.28, 0.26, 0.30 | 0.67, 0.64, 0.68 |
+| Cached read, in s | 0.094, 0.099, 0.090 | 0.126, 0.094, 0.095 |
+
+Untar now takes a quarter longer, and a write a fifth. The probable causes are the truncation mark of each new file, and the
+read of `/proc` for each write. These mounts do not squash root, so they do not show the cost of F53's fix.

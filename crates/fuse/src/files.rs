@@ -170,7 +170,9 @@ impl Context {
             return Err(error.into());
         }
         let fills_cache = !file.is_direct && flags.0 & libc::O_DIRECT == 0;
-        drop(file.node.cached_write_lock.lock().await);
+        if range.end > file.node.cached_write_offset.get() {
+            drop(file.node.cached_write_lock.lock().await);
+        }
         if fills_cache {
             file.node.fills.record_fill(self.thread_id, range.clone());
         }
@@ -225,6 +227,9 @@ impl Context {
         node.record_size_request(self.thread_id);
         node.longer_content.take();
         let guard = if file.is_direct { None } else { Some(node.cached_write_lock.lock().await) };
+        if guard.is_some() {
+            node.cached_write_offset.set(offset);
+        }
         let is_overtaken = node.fills.record_write(self.thread_id, offset..end) && !file.is_direct;
         if is_overtaken {
             file.distrust_cache();

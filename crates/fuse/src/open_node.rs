@@ -68,6 +68,8 @@ pub(crate) struct OpenNode {
     pub write_back_lock: RwLock<()>,
     /// Held until the client has a cached write. The kernel can drop its pages meanwhile, and must not get the old bytes again.
     pub cached_write_lock: Mutex<()>,
+    /// Where the kernel has put the last such write.
+    pub cached_write_offset: Cell<u64>,
     pub fills: PageFills,
     /// Whether the kernel has ignored a new mode or owner.
     has_outdated_ownership: Cell<bool>,
@@ -96,6 +98,7 @@ impl OpenNode {
             has_pages: Cell::new(false),
             write_back_lock: RwLock::new(()),
             cached_write_lock: Mutex::new(()),
+            cached_write_offset: Cell::new(0),
             fills: PageFills::default(),
             has_outdated_ownership: Cell::new(false),
             write_back_count: Cell::new(0),

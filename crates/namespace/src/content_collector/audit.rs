@@ -61,10 +61,9 @@ impl ContentAudit {
             while is_leading_since(&self.store, leadership_start) {
                 let (poll, is_awaited) = self.poll_nodes(leadership_start).await;
                 // Nodes that do not answer are probably starting.
-                let interval =
-                    if is_awaited && !poll.has_silent_replica_set() { Duration::ZERO } else { self.interval };
+                let is_urgent = is_awaited && !poll.has_silent_replica_set();
                 if (is_awaited || self.coverage.borrow().has_damage || !self.is_covered(&poll))
-                    && runtime.get_monotonic_time() >= last_end + interval.max(scan_time * PAUSE_FACTOR)
+                    && runtime.get_monotonic_time() >= last_end + compute_pause(is_urgent, self.interval, scan_time)
                 {
                     scan_time = Duration::ZERO;
                     let watch_nodes = async {
@@ -149,5 +148,22 @@ impl ContentAudit {
         }
         let (incarnations, has_damage) = (Some(poll.list_incarnations()), damage.subject_count > 0);
         Ok((damage, Coverage { incarnations, has_damage, suspected_through, limits }))
+    }
+}
+
+/// The minimum time between two audits. `scan_time` includes waits for shard leaders, so it must not delay an urgent one.
+fn compute_pause(is_urgent: bool, interval: Duration, scan_time: Duration) -> Duration {
+    if is_urgent { Duration::ZERO } else { interval.max(scan_time * PAUSE_FACTOR) }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_slow_scan_does_not_delay_an_urgent_audit() {
+        let (interval, scan_time) = (Duration::from_secs(10), Duration::from_secs(4));
+        assert_eq!(compute_pause(true, interval, scan_time), Duration::ZERO);
+        assert_eq!(compute_pause(false, interval, scan_time), Duration::from_secs(40));
     }
 }

@@ -24,6 +24,6 @@ round.
 **Regression.** One cut link stopped collection although a third site relayed (`cut_link_stops_collection`). The leases are
 now listed through that site.
 
-**Full disks.** A full site ignored the leases of a silent one, whose handles then got `EIO`. It now keeps the last list, and frees nothing without one
+**Full disks.** A full site ignored the leases of a silent one, whose handles then got `EIO`. It now keeps the last list
 (`a_full_origin_keeps_what_a_handle_at_a_cut_off_site_lacks`). The list misses a version only if it was opened, replaced and skipped since the last round.
 A site that is added but not started blocks collection like a silent one. That is intended: nothing tells the two apart.

@@ -250,7 +250,6 @@ impl Collector {
 
     /// Replaces the last known leases of `peer_sites`, which are outdated after another node has been the collector.
     pub async fn reload_peer_leases(&self, peer_sites: &[SiteId]) {
-        self.last_peer_leases.take();
         self.list_peer_leases(peer_sites.iter()).await;
     }
 
@@ -289,8 +288,7 @@ impl Collector {
         let (mut next_start, mut has_deferred, mut nodes) =
             (Some(0), peer_leases != poll.peer_leases, poll.nodes.clone());
         for site in peer_leases.keys() {
-            let Some(site_leases) = self.last_peer_leases.borrow().get(site).cloned() else { return Ok(true) };
-            leases.extend(site_leases);
+            leases.extend(self.last_peer_leases.borrow().get(site).cloned().unwrap_or_default());
         }
         let traversal = Traversal { replicas: &self.replicas, epoch, is_epoch_stored: OnceCell::new() };
         let mut leased = BTreeSet::new();

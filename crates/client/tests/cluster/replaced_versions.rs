@@ -353,8 +353,6 @@ fn an_append_to_a_version_that_has_returned_from_another_site_waits_for_its_data
             (&fixture.cluster, fixture.create_client(AUSTIN), fixture.create_client(MUNICH));
         austin.write_file(b"f", b"base").await.unwrap();
         cluster.wait_for_replication().await;
-        // A site collects in a partition only if it has listed the leases of the others before.
-        cluster.simulation.sleep(Duration::from_secs(20)).await;
         let file = open_path(&munich, "f", OpenOptions::WRITE).await;
         file.write_at(0, b"edit").await.unwrap();
         let content = fixture.generate_bytes(FILE_BYTES);

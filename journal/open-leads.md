@@ -8,7 +8,7 @@ Model testers noted these from reading the code, or saw them once. Each still ha
 | Commands | `ok-to-stop` and `accept-loss` do not check the cluster file |
 | Commands | `status` reports no leader if only its own machine cannot reach it |
 | Checkers | No history covers permissions, the loss of a site, or full and corrupt disks |
-| Mounts | After a failover, another mount can claim a file first that three mounts map in turn under `flock`. The former claimant is then fenced (`EIO`, `SIGBUS`), and loses stores that it has not synced |
+| Mounts | After a failover, another mount can claim a file first that three mounts map in turn under `flock`. The former claimant is then fenced (`EIO`, `SIGBUS`), and loses stores that it has not synced. Twelve pauses of nodes did not reproduce it |
 | Nodes | With two restored replicas of one shard, 3 of 19 random restores left it without a leader. In one, `status` named a running node for `accept-loss` |
 | Unions | A site records the restriction of a union in the background. If that races the departure of the restricting member, the mode can change just after a `sync` |
 | Simulator | Seed 3964 at `e0f8f6c`: a topology shard answers no leadership query for 12 s, just after a reboot and a handover. Its log shows an elected leader. Not diagnosed |

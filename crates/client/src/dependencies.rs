@@ -44,6 +44,11 @@ pub trait ProcessModel {
         Box::pin(async { None })
     }
 
+    /// Whether a process can have a shared, writable mapping of the file with `content_id`.
+    fn is_mapped(&self, _caller: ThreadId, _content_id: u64) -> LocalBoxFuture<'_, bool> {
+        Box::pin(async { false })
+    }
+
     /// Passes to the client what `caller` has written to memory mappings. It may call the client, but only for edits.
     /// `saved_content` is the [content id](crate::File::get_content_id) of a file that the call saves by itself.
     fn write_back_mappings(&self, caller: ThreadId, saved_content: Option<u64>) -> LocalBoxFuture<'_, ()>;

@@ -18,6 +18,8 @@ pub enum Error {
     OutcomeUnknown { shard: ShardId },
     #[error("other writers or chunk collections overtook the commit until the timeout; the call had no effect")]
     Contended,
+    #[error("the handle has not read the version that another handle of this client is using; the call had no effect")]
+    OtherVersionInUse,
     #[error("the call was cancelled, and had no effect")]
     Cancelled,
     #[error("another owner holds a conflicting lock")]

@@ -204,11 +204,11 @@ impl Client {
 
 impl File {
     fn new(client: Client, state: Rc<FileState>, access: AccessMask) -> Self {
-        let thread = Cell::new(client.thread);
+        let (thread, id) = (Cell::new(client.thread), client.shared.files.allocate_number());
         let file = Self {
-            id: client.shared.files.allocate_number(),
+            id,
             editing_user: RefCell::new(client.credentials.clone()),
-            writer: (access.0 & AccessMask::WRITE.0 != 0).then(|| state.add_writer()),
+            writer: (access.0 & AccessMask::WRITE.0 != 0).then(|| state.add_writer(id)),
             client,
             state,
             access,
@@ -378,9 +378,8 @@ impl File {
     }
 
     pub async fn write_at(&self, offset: u64, data: &[u8]) -> Result<(), Error> {
-        if offset < self.get_size() {
-            self.keep_unread_version().await?;
-        }
+        let _view_guard =
+            self.keep_unread_version(offset).await.inspect_err(|_| self.undo_cached_write(offset, data))?;
         self.apply_edit(async || {
             if offset >= self.get_size() {
                 self.state.editor.retain_unedited_base().await?;
@@ -394,7 +393,7 @@ impl File {
 
     /// Truncates and writes in one step, so that no version holds one without the other.
     pub async fn replace_content(&self, data: &[u8]) -> Result<(), Error> {
-        self.keep_unread_version().await?;
+        let _view_guard = self.keep_unread_version(0).await?;
         self.apply_edit(async || {
             self.state.editor.wait_for_capacity().await?;
             self.change_range(WHOLE_FILE, |editor| editor.set_size(0).and(editor.stage_write(Some(0), data))).await
@@ -415,7 +414,7 @@ impl File {
 
     /// Makes a range read as zeros and frees its space. The size does not change.
     pub async fn punch_hole(&self, offset: u64, length: u64) -> Result<(), Error> {
-        self.keep_unread_version().await?;
+        let _view_guard = self.keep_unread_version(offset).await?;
         let punch_hole = |editor: &FileEditor| {
             editor.punch_hole(offset, length);
             Ok(())

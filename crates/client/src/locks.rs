@@ -67,6 +67,15 @@ impl LockState {
         self.list_states().iter().for_each(|state| state.fence_handles());
     }
 
+    pub fn has_handle_locks(&self, handle_id: u64) -> bool {
+        self.handle_locks.borrow().contains_key(&handle_id)
+    }
+
+    /// `is_match` gets the id of the process that took a lock.
+    pub fn has_exclusive_lock(&self, is_match: impl Fn(u32) -> bool) -> bool {
+        self.held.borrow().0.iter().any(|lock| lock.is_exclusive && is_match(lock.pid))
+    }
+
     /// Whether it has no lock, and no change is running.
     pub fn is_idle(&self) -> bool {
         self.registration.get().is_none()
@@ -269,7 +278,7 @@ impl File {
     }
 
     pub(crate) fn has_locks(&self) -> bool {
-        self.state.get_locks().handle_locks.borrow().contains_key(&self.id)
+        self.state.get_locks().has_handle_locks(self.id)
     }
 
     /// Returns `None` unless there is a delegation, and this handle shares its claim.

@@ -206,6 +206,20 @@ impl File {
         Ok(())
     }
 
+    /// Removes a refused write from the write-through cache, which would save it with the stores to the same page.
+    pub(crate) fn undo_cached_write(&self, offset: u64, data: &[u8]) {
+        let (cached, length) =
+            (FileEditor::new(self.client.shared.chunks.clone(), Manifest::default()), data.len() as u64);
+        if self.write_through_cache.is_some() && cached.stage_write(Some(0), data).is_ok() {
+            self.state.pages.start_invalidation(0, self.get_size(), None);
+            self.client.record_change(
+                &self.state,
+                offset..offset.saturating_add(length),
+                (cached.take_snapshot(&(0..length)), 0),
+            );
+        }
+    }
+
     /// `current_cache` already has the result of `edit`.
     fn run_edit(
         &self,

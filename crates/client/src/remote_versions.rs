@@ -1,29 +1,75 @@
 //! Moves a state that has writers to the version of another site, for a reader or a lock.
 //!
-//! The handles of a state share one page cache, so they move together. A writer can still rely on its former bytes, so its
-//! overwrite starts a concurrent version, unless it has read the new one or uses the file only under locks.
+//! The handles of a state share one page cache, so they move together. Each writer therefore has a [`View`], and an edit at an
+//! offset is applied only to a line of versions that its handle has seen, and replaces only such a version. If the state cannot
+//! return to that line, the edit is refused. See `journal/remote-version-views.md`.
 
-use std::cell::Cell;
+use std::cell::{Cell, RefCell};
 use std::rc::{Rc, Weak};
 
+use pandofs_chunks::FileEditor;
+use pandofs_protocol::{Content, OpenFile};
+
+use crate::dependencies::Trigger;
 use crate::file_state::FileState;
-use crate::{Client, Error, File};
+use crate::{Attributes, Client, Error, File, ThreadId};
+
+/// The base of a state before a move.
+struct FormerBase {
+    file: OpenFile,
+    /// Keeps its chunks from being collected.
+    _editor: FileEditor,
+}
+
+/// What a writer knows of the content of its state.
+#[derive(Clone, Default)]
+enum View {
+    /// The state has not moved since the handle was opened, or since it last read.
+    #[default]
+    Current,
+    /// It has appended or asked for the size since the move, so its offsets refer to the new line. It has not read that.
+    Unread,
+    /// It has not been used since the state left this base.
+    Former(Rc<FormerBase>),
+}
 
 /// A writable handle.
 #[derive(Default)]
 pub(crate) struct Writer {
+    handle_id: u64,
     pub is_append_only: Cell<bool>,
     /// It held no lock at its last edit. Its output can be unfinished, so no other handle moves the state.
     is_edit_unlocked: Cell<bool>,
     /// It held no lock at its last read or edit before the move.
     is_access_unlocked: Cell<bool>,
-    /// It has not read since the state has moved.
-    has_unread_version: Cell<bool>,
+    view: RefCell<View>,
+    /// Each running edit at an offset holds a clone.
+    view_guard: Rc<()>,
+}
+
+impl Writer {
+    fn get_view(&self) -> View {
+        self.view.borrow().clone()
+    }
+
+    fn record_size_read(&self) {
+        if let View::Former(_) = self.get_view() {
+            self.view.replace(View::Unread);
+        }
+    }
+}
+
+#[derive(Clone, Copy)]
+pub(crate) enum Mover<'a> {
+    Reader,
+    Locker(Option<&'a Rc<Writer>>),
+    /// A writer that returns to its former base.
+    Editor(&'a Rc<Writer>),
 }
 
 impl FileState {
-    pub fn add_writer(&self) -> Rc<Writer> {
-        let (writer, mut writers) = (Rc::default(), self.writers.borrow_mut());
+    pub fn add_writer(&self, handle_id: u64) -> Rc<Writer> {
+        let (writer, mut writers) = (Rc::new(Writer { handle_id, ..Writer::default() }), self.writers.borrow_mut());
         writers.retain(|other| other.strong_count() > 0);
         writers.push(Rc::downgrade(&writer));
         writer
@@ -31,11 +77,12 @@ impl FileState {
 
     fn is_movable(&self, mover: Mover) -> bool {
         let can_move = |writer: Rc<Writer>| match mover {
+            _ if Rc::strong_count(&writer.view_guard) > 1 => false,
+            Mover::Locker(Some(own)) | Mover::Editor(own) if Rc::ptr_eq(own, &writer) => true,
+            Mover::Editor(_) if self.get_locks().has_handle_locks(writer.handle_id) => false,
             _ if writer.is_append_only.get() => true,
             Mover::Reader => false,
-            Mover::Locker(locker) => {
-                !writer.is_edit_unlocked.get() || locker.is_some_and(|locker| Rc::ptr_eq(locker, &writer))
-            }
+            Mover::Locker(_) | Mover::Editor(_) => !writer.is_edit_unlocked.get(),
         };
         !self.is_dirty()
             && !self.has_edits_in_base.get()
@@ -44,50 +91,87 @@ impl FileState {
     }
 }
 
-#[derive(Clone, Copy)]
-pub(crate) enum Mover<'a> {
-    Reader,
-    Locker(Option<&'a Rc<Writer>>),
-}
-
 impl File {
     /// Whether a [`Self::record_read`] would change the effect of the next edit.
     pub fn has_unread_version(&self) -> bool {
-        self.writer.as_ref().is_some_and(|writer| writer.has_unread_version.get())
+        self.writer.as_ref().is_some_and(|writer| !matches!(writer.get_view(), View::Current))
     }
 
     /// Call when the application reads through this handle, also from a cache.
     pub fn record_read(&self) {
-        self.writer.iter().for_each(|writer| writer.has_unread_version.set(false));
+        self.writer.iter().for_each(|writer| drop(writer.view.take()));
         self.record_access(false);
     }
 
+    /// Call when the application can have learned the size through this handle.
     pub(crate) fn record_access(&self, is_edit: bool) {
         let (Some(writer), is_unlocked) = (&self.writer, !self.has_locks()) else { return };
         if is_edit {
             writer.is_edit_unlocked.set(is_unlocked);
         }
-        if !writer.has_unread_version.get() {
+        if !self.has_unread_version() {
             writer.is_access_unlocked.set(is_unlocked);
         }
+        writer.record_size_read();
     }
 
-    /// Call before an edit that can remove bytes. It starts a concurrent version if those are another site's, and unread.
-    pub(crate) async fn keep_unread_version(&self) -> Result<(), Error> {
-        let is_needed = || {
-            self.has_unread_version()
-                && self.state.get_base_version().origin != self.client.get_site()
-                && self.writer.as_ref().is_some_and(|writer| writer.is_access_unlocked.get() || !self.has_locks())
-        };
-        if is_needed() {
-            let (caller, mut unresolved) = (self.get_caller(), self.state.version_lock.lock().await);
-            Box::pin(caller.send_commit(&self.state, &mut unresolved)).await?;
-            if is_needed() {
-                self.state.detach_base();
-                self.record_read();
-            }
+    /// Whether a lock orders the next edit after the base. That holds for any version of this site, and for that of another
+    /// unless the writer relies on what it has seen without a lock.
+    fn is_ordered_by_lock(&self, writer: &Writer, thread: ThreadId) -> bool {
+        let model = self.client.shared.process_model.get();
+        let is_caller = |pid| model.is_some_and(|model| model.is_same_process(ThreadId(pid), thread));
+        (self.has_locks() || self.state.get_locks().has_exclusive_lock(is_caller))
+            && (!writer.is_access_unlocked.get() || self.state.get_base_version().origin == self.client.get_site())
+    }
+
+    /// Call before an edit that starts at `offset`, or sets the size to it. No other handle moves the state until the result is dropped.
+    pub(crate) async fn keep_unread_version(&self, offset: u64) -> Result<Option<Rc<()>>, Error> {
+        let Some(writer) = &self.writer else { return Ok(None) };
+        if self.has_unread_version() {
+            let caller = self.get_caller();
+            Box::pin(self.apply_view(&caller, writer, offset)).await?;
             self.set_thread(caller.thread);
         }
+        Ok(Some(writer.view_guard.clone()))
+    }
+
+    async fn apply_view(&self, caller: &Client, writer: &Rc<Writer>, offset: u64) -> Result<(), Error> {
+        let state = &self.state;
+        state.check_not_fenced()?;
+        if self.is_ordered_by_lock(writer, caller.thread) {
+            writer.view.take();
+            return Ok(());
+        }
+        // The kernel does not tell which handle an `fstat` is for, so only the offset shows that the writer knows the size.
+        let is_former_size = matches!(writer.get_view(), View::Former(base) if base.file.attributes.size == offset);
+        if offset == self.get_size() && !is_former_size {
+            return Ok(());
+        }
+        if let View::Former(_) = writer.get_view() {
+            caller.commit_edits(state, Trigger::Edit).await?;
+            // The stores to a mapping cannot be saved first, because the kernel keeps pages locked during this edit.
+            if let Some(model) = caller.shared.process_model.get()
+                && model.is_mapped(caller.thread, state.id).await
+            {
+                return Err(Error::OtherVersionInUse);
+            }
+        }
+        let mut unresolved = state.version_lock.lock().await;
+        caller.send_commit(state, &mut unresolved).await?;
+        match writer.get_view() {
+            View::Unread if offset < self.get_size() => state.detach_base(),
+            View::Current | View::Unread => return Ok(()),
+            View::Former(base) => {
+                let (current, Attributes { inode, size, allocated_bytes, mtime, version, .. }) =
+                    (state.get_attributes(), base.file.attributes);
+                let attributes = Attributes { size, allocated_bytes, mtime, version, ..current };
+                let file = OpenFile { attributes, ..base.file.clone() };
+                if inode != current.inode || !caller.move_state(state, file, Mover::Editor(writer)).await? {
+                    return Err(Error::OtherVersionInUse);
+                }
+            }
+        }
+        writer.view.take();
         Ok(())
     }
 }
@@ -113,9 +197,29 @@ impl Client {
         }
         let _guard = state.version_lock.lock().await;
         let Some(file) = fetch_successor().await? else { return Ok(()) };
-        self.rebase_state(state, file.attributes, file.content).await?;
-        state.is_diverged.set(false);
-        state.writers.borrow().iter().filter_map(Weak::upgrade).for_each(|writer| writer.has_unread_version.set(true));
-        Ok(())
+        self.move_state(state, file, mover).await.map(drop)
+    }
+
+    /// Makes `target` the base of `state`, whose version lock must be held. Returns `false` if another handle forbids that.
+    async fn move_state(&self, state: &Rc<FileState>, target: OpenFile, mover: Mover<'_>) -> Result<bool, Error> {
+        if !state.is_movable(mover) {
+            return Ok(false);
+        }
+        let (manifest, version) = (state.editor.get_base(), target.content.version);
+        let content = Content { version: state.get_base_version(), manifest: manifest.to_bytes(), ..target.content };
+        let former = Rc::new(FormerBase {
+            file: OpenFile { attributes: state.get_attributes(), content, ..target.clone() },
+            _editor: FileEditor::new(self.shared.chunks.clone(), manifest),
+        });
+        self.rebase_state(state, target.attributes, target.content).await?;
+        state.is_diverged.set(matches!(mover, Mover::Editor(_)));
+        for writer in state.writers.borrow().iter().filter_map(Weak::upgrade) {
+            writer.view.replace(match writer.get_view() {
+                View::Former(base) if base.file.content.version == version => View::Current,
+                View::Former(base) => View::Former(base),
+                View::Current | View::Unread => View::Former(former.clone()),
+            });
+        }
+        Ok(true)
     }
 }

@@ -30,9 +30,7 @@ const MAX_POLL_DELAY: Duration = Duration::from_millis(50);
 impl File {
     /// It never removes bytes that another client saves after it has returned.
     pub async fn set_size(&self, size: u64) -> Result<(), Error> {
-        if size < self.get_size() {
-            self.keep_unread_version().await?;
-        }
+        let _view_guard = self.keep_unread_version(size).await?;
         let (caller, state) = (self.get_caller(), &self.state);
         if !self.is_writable() {
             return Err(Error::WrongAccessMode);
@@ -51,6 +49,7 @@ impl File {
 
     /// Raises the size to at least `size`. It never removes bytes, whatever other clients save meanwhile.
     pub async fn extend_size(&self, size: u64) -> Result<(), Error> {
+        let _view_guard = self.keep_unread_version(u64::MAX).await?;
         // An edit without effect would still create a version.
         if size <= self.fetch_size().await? {
             return Ok(());

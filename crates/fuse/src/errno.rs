@@ -25,6 +25,7 @@ impl From<Error> for Failure {
             Error::Content(_)
             | Error::Unavailable { .. }
             | Error::Contended
+            | Error::OtherVersionInUse
             | Error::Rejected
             | Error::UnexpectedReply => Errno::EIO,
         };

@@ -96,6 +96,28 @@ impl Processes {
         threads.extend((caller != ThreadId::UNKNOWN).then_some(caller));
         threads
     }
+
+    /// Whether one of those threads can have mapped `file`. `mappings` keeps the results of [`Self::read_mapped_inodes`].
+    async fn has_mapping(
+        &self,
+        mount: &MountState,
+        file: &OpenFile,
+        caller: ThreadId,
+        mappings: &mut HashMap<ThreadId, Option<Vec<u64>>>,
+    ) -> bool {
+        let inode = file.get_known_attributes().inode;
+        // The kernel shows the number from its latest reply.
+        let numbers = [inode.0, mount.kernel_cache.inode_numbers.narrow_number(inode.0), file.node.id];
+        for thread in self.list_writers(&file.node, caller) {
+            if let Entry::Vacant(entry) = mappings.entry(thread) {
+                entry.insert(self.read_mapped_inodes(mount, thread).await);
+            }
+            if mappings[&thread].as_ref().is_none_or(|ids| numbers.iter().any(|number| ids.contains(number))) {
+                return true;
+            }
+        }
+        false
+    }
 }
 
 impl ProcessModel for Processes {
@@ -139,33 +161,35 @@ impl ProcessModel for Processes {
         })
     }
 
+    fn is_mapped(&self, caller: ThreadId, content_id: u64) -> LocalBoxFuture<'_, bool> {
+        Box::pin(async move {
+            let Some(mount) = self.mount.upgrade() else { return false };
+            let is_match =
+                |file: &OpenFile| file.is_mappable && file.get_content_id() == content_id && file.node.has_pages.get();
+            let file = mount.file_nodes.list_mappable_nodes().iter().find_map(|node| node.find_handle(is_match));
+            let Some(file) = file else { return false };
+            self.has_mapping(&mount, &file, caller, &mut HashMap::default()).await
+        })
+    }
+
     /// Only an invalidation makes the kernel write back, and it drops the clean pages too. So this checks first that the
     /// file is mapped.
     fn write_back_mappings(&self, caller: ThreadId, saved_content: Option<u64>) -> LocalBoxFuture<'_, ()> {
         Box::pin(async move {
             let Some(mount) = self.mount.upgrade() else { return };
-            let mut mappings = HashMap::<ThreadId, Option<Vec<u64>>>::default();
+            let mut mappings = HashMap::default();
             for node in mount.file_nodes.list_mappable_nodes() {
                 drop(node.write_back_lock.write().await);
                 let Some(file) = node.find_handle(|file| file.is_mappable) else { continue };
-                let (inode, is_saved) =
-                    (file.get_known_attributes().inode, Some(file.get_content_id()) == saved_content);
+                let is_saved = Some(file.get_content_id()) == saved_content;
                 if is_saved || !file.is_linked() || !node.has_pages.get() && !node.is_being_invalidated() {
                     continue;
                 }
-                // The kernel shows the number from its latest reply.
-                let numbers = [inode.0, mount.kernel_cache.inode_numbers.narrow_number(inode.0), node.id];
-                for thread in self.list_writers(&node, caller) {
-                    if let Entry::Vacant(entry) = mappings.entry(thread) {
-                        entry.insert(self.read_mapped_inodes(&mount, thread).await);
-                    }
-                    let is_mapped =
-                        mappings[&thread].as_ref().is_none_or(|ids| numbers.iter().any(|number| ids.contains(number)));
-                    if is_mapped && node.truncation_lock.try_write().is_ok() {
-                        node.clone().start_invalidation(0, file.get_size());
-                        node.wait_for_invalidation().await;
-                        break;
-                    }
+                if self.has_mapping(&mount, &file, caller, &mut mappings).await
+                    && node.truncation_lock.try_write().is_ok()
+                {
+                    node.clone().start_invalidation(0, file.get_size());
+                    node.wait_for_invalidation().await;
                 }
             }
         })

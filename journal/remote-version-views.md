@@ -8,11 +8,12 @@ editor look alike, because both have read without a lock. They differ only in th
 
 | The handle, since the move | Its edit |
 |---|---|
-| Has read, or is ordered by a lock | Replaces the new version |
-| Has only appended, or asked for the size | Goes to the new version. If it removes bytes, that version stays as a conflict copy |
+| Has read under a lock, or is ordered by one | Replaces the new version |
+| Has appended, asked for the size, stored to a mapping, or read without a lock | Goes to the new version. If it removes bytes, that version stays as a conflict copy |
 | Has not been used | Returns the file to the handle's former base, as if nothing had moved. The other writers remember their base in turn |
 
-A lock orders an edit unless the base is another site's and the handle's last access was without a lock.
+A lock orders an edit unless the base is another site's and the handle's last access was without a lock. If not both hold, any read counts
+like one under a lock. `fstat` names no handle, so it counts only for an edit by the same process at exactly the new size.
 
 A return is a move like any other, so it is refused (`EIO`) while another writer holds a lock, has last written without one, or
 may have mapped the file. [An earlier return](bug-f40-idle-writer-freezes-readers.md) had no such condition, and split transactions.
@@ -24,6 +25,8 @@ may have mapped the file. [An earlier return](bug-f40-idle-writer-freezes-reader
 | Write mappings back before a return | The kernel keeps the page of the running write locked |
 
 The first version saved a refused write anyway. The kernel had copied it into a page that a mapping had dirtied.
+It also let a read of one byte or a page fault count as having seen the new version, which the next save then dropped
+(`moved_editor_drops_remote_version.py`), and took a write at offset 0 of an emptied file for an append.
 
-`moved_writer_keeps_its_version.py` checks 225 combinations of writer, remote change, viewer and edit.
+`moved_writer_keeps_its_version.py` checks 270 combinations of writer, remote change, viewer and edit.
 `moved_writer_disturbs_lock_holder.py` checks the refusals.

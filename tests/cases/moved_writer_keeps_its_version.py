@@ -22,6 +22,7 @@ WRITER_FLAGS = {"editor": os.O_RDWR, "locking_editor": os.O_RDWR, "write_only": 
 VIEWER_FLAGS = {"reader": os.O_RDONLY, "locker": os.O_RDONLY, "writable_locker": os.O_RDWR}
 EDITS = {
     "overwrite": lambda descriptor: os.pwrite(descriptor, b"austin", 2),
+    "write_at_start": lambda descriptor: os.pwrite(descriptor, b"austin", 0),
     "write_at_end": lambda descriptor: os.pwrite(descriptor, b"austin", len(BASE)),
     "shorten": lambda descriptor: os.ftruncate(descriptor, 10),
     "extend": lambda descriptor: os.ftruncate(descriptor, 6000),

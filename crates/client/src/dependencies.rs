@@ -44,8 +44,8 @@ pub trait ProcessModel {
         Box::pin(async { None })
     }
 
-    /// Whether a process can have a shared, writable mapping of the file with `content_id`.
-    fn is_mapped(&self, _caller: ThreadId, _content_id: u64) -> LocalBoxFuture<'_, bool> {
+    /// Whether a process can have a shared, writable mapping of `file` through another handle.
+    fn has_other_mapping<'a>(&'a self, _caller: ThreadId, _file: &'a crate::File) -> LocalBoxFuture<'a, bool> {
         Box::pin(async { false })
     }
 

@@ -173,7 +173,11 @@ impl File {
                 change.update_pages(offset, &mut data).await?;
             }
         };
-        let result = self.apply_edit(write_pages).await;
+        let result = async {
+            self.keep_mapped_version().await?;
+            self.apply_edit(write_pages).await
+        };
+        let result = result.await;
         result
             .inspect_err(|&error| pages.write_back_error.set(Some((error, self.client.shared.files.get_last_number()))))
     }

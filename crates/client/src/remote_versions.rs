@@ -14,11 +14,15 @@ use crate::dependencies::Trigger;
 use crate::file_state::FileState;
 use crate::{Attributes, Client, Error, File, ThreadId};
 
+const MAX_SIZE_READER_COUNT: usize = 64;
+
 /// The base of a state before a move.
 struct FormerBase {
     file: OpenFile,
     /// Keeps its chunks from being collected.
     _editor: FileEditor,
+    /// The last threads that have called `stat` since the move.
+    size_readers: RefCell<Vec<ThreadId>>,
 }
 
 /// What a writer knows of the content of its state.
@@ -27,7 +31,7 @@ enum View {
     /// The state has not moved since the handle was opened, or since it last read.
     #[default]
     Current,
-    /// It has appended or asked for the size since the move, so its offsets refer to the new line. It has not read that.
+    /// It has been used since the move, so its offsets refer to the new line. It may still rely on its former bytes.
     Unread,
     /// It has not been used since the state left this base.
     Former(Rc<FormerBase>),
@@ -99,8 +103,23 @@ impl File {
 
     /// Call when the application reads through this handle, also from a cache.
     pub fn record_read(&self) {
-        self.writer.iter().for_each(|writer| drop(writer.view.take()));
+        if let Some(writer) = self.writer.as_ref().filter(|_| self.has_unread_version())
+            && (!self.may_rely_on_former_bytes(writer) || self.is_locked_by(self.get_caller().thread))
+        {
+            writer.view.take();
+        }
         self.record_access(false);
+    }
+
+    /// Call when a thread gets the size in a request that names no handle.
+    pub fn record_size_reader(&self, thread: ThreadId) {
+        for writer in self.state.writers.borrow().iter().filter_map(Weak::upgrade) {
+            let View::Former(base) = writer.get_view() else { continue };
+            let mut threads = base.size_readers.borrow_mut();
+            threads.retain(|other| *other != thread);
+            threads.truncate(MAX_SIZE_READER_COUNT - 1);
+            threads.insert(0, thread);
+        }
     }
 
     /// Call when the application can have learned the size through this handle.
@@ -115,13 +134,36 @@ impl File {
         writer.record_size_read();
     }
 
-    /// Whether a lock orders the next edit after the base. That holds for any version of this site, and for that of another
-    /// unless the writer relies on what it has seen without a lock.
-    fn is_ordered_by_lock(&self, writer: &Writer, thread: ThreadId) -> bool {
+    /// Whether the base is another site's, and `writer` has used the file without a lock before the move.
+    fn may_rely_on_former_bytes(&self, writer: &Writer) -> bool {
+        writer.is_access_unlocked.get() && self.state.get_base_version().origin != self.client.get_site()
+    }
+
+    /// Whether this handle has a lock, or the process of `thread` has an exclusive one.
+    fn is_locked_by(&self, thread: ThreadId) -> bool {
         let model = self.client.shared.process_model.get();
         let is_caller = |pid| model.is_some_and(|model| model.is_same_process(ThreadId(pid), thread));
-        (self.has_locks() || self.state.get_locks().has_exclusive_lock(is_caller))
-            && (!writer.is_access_unlocked.get() || self.state.get_base_version().origin == self.client.get_site())
+        self.has_locks() || self.state.get_locks().has_exclusive_lock(is_caller)
+    }
+
+    /// Whether `thread` can have got `offset` as the size of the base, and not as that of `former`.
+    fn is_new_size(&self, offset: u64, former: &FormerBase, thread: ThreadId) -> bool {
+        let has_read_size = self.client.shared.process_model.get().is_none_or(|model| {
+            former.size_readers.borrow().iter().any(|&other| other == thread || model.is_same_process(other, thread))
+        });
+        has_read_size && offset == self.get_size() && offset != former.file.attributes.size
+    }
+
+    /// Call before a write-back. Its pages have the bytes of the base, so it cannot return to a former one.
+    pub(crate) async fn keep_mapped_version(&self) -> Result<(), Error> {
+        let Some(writer) = &self.writer else { return Ok(()) };
+        if self.has_unread_version() && self.may_rely_on_former_bytes(writer) {
+            let caller = self.get_caller();
+            writer.record_size_read();
+            Box::pin(self.apply_view(&caller, writer, 0)).await?;
+            self.set_thread(caller.thread);
+        }
+        Ok(())
     }
 
     /// Call before an edit that starts at `offset`, or sets the size to it. No other handle moves the state until the result is dropped.
@@ -138,20 +180,18 @@ impl File {
     async fn apply_view(&self, caller: &Client, writer: &Rc<Writer>, offset: u64) -> Result<(), Error> {
         let state = &self.state;
         state.check_not_fenced()?;
-        if self.is_ordered_by_lock(writer, caller.thread) {
+        if self.is_locked_by(caller.thread) && !self.may_rely_on_former_bytes(writer) {
             writer.view.take();
             return Ok(());
         }
-        // The kernel does not tell which handle an `fstat` is for, so only the offset shows that the writer knows the size.
-        let is_former_size = matches!(writer.get_view(), View::Former(base) if base.file.attributes.size == offset);
-        if offset == self.get_size() && !is_former_size {
-            return Ok(());
-        }
-        if let View::Former(_) = writer.get_view() {
+        if let View::Former(base) = writer.get_view() {
+            if self.is_new_size(offset, &base, caller.thread) {
+                return Ok(());
+            }
             caller.commit_edits(state, Trigger::Edit).await?;
             // The stores to a mapping cannot be saved first, because the kernel keeps pages locked during this edit.
             if let Some(model) = caller.shared.process_model.get()
-                && model.is_mapped(caller.thread, state.id).await
+                && model.has_other_mapping(caller.thread, self).await
             {
                 return Err(Error::OtherVersionInUse);
             }
@@ -210,6 +250,7 @@ impl Client {
         let former = Rc::new(FormerBase {
             file: OpenFile { attributes: state.get_attributes(), content, ..target.clone() },
             _editor: FileEditor::new(self.shared.chunks.clone(), manifest),
+            size_readers: RefCell::default(),
         });
         self.rebase_state(state, target.attributes, target.content).await?;
         state.is_diverged.set(matches!(mover, Mover::Editor(_)));

@@ -1,7 +1,7 @@
 //! Requests that read and change attributes.
 
 use fuser::{Errno, FileHandle, INodeNo, SetAttr};
-use pandofs_client::{AttributeChanges, Attributes, FileKind, FileTime, Inode, PageCache, get_access_key};
+use pandofs_client::{AttributeChanges, Attributes, FileKind, FileTime, Inode, PageCache, ThreadId, get_access_key};
 
 use crate::context::Context;
 use crate::convert::to_attribute_changes;
@@ -25,6 +25,7 @@ impl Context {
         };
         if handle.is_none() {
             self.check_squashed_root(&attributes).await?;
+            self.mount.file_nodes.find_handle(node.0).inspect(|file| file.record_size_reader(ThreadId(self.thread_id)));
         }
         if let Some(file) =
             handle.and_then(|handle| self.mount.files.get(handle).ok()).filter(|file| file.node.id == node.0)

@@ -6,7 +6,7 @@ use std::rc::{Rc, Weak};
 use std::time::Duration;
 
 use futures_util::future::join_all;
-use pandofs_client::{Error, PageCache, ProcessModel, ThreadId};
+use pandofs_client::{Error, File, PageCache, ProcessModel, ThreadId};
 use pandofs_runtime::{HashMap, HashSet, LocalBoxFuture};
 
 use crate::context::MountState;
@@ -45,12 +45,6 @@ impl Processes {
             maps_reader: ProcessFileReader::new(MAX_READER_THREAD_COUNT, MAPS_TIMEOUT),
             counters_reader: ProcessFileReader::new(MAX_READER_THREAD_COUNT, COUNTERS_TIMEOUT),
         }
-    }
-
-    /// The inode numbers of the shared mappings of `thread`, on any file system. `None` if they are unknown.
-    async fn read_mapped_inodes(&self, mount: &MountState, ThreadId(thread): ThreadId) -> Option<Vec<u64>> {
-        let path = format!("/proc/{thread}/maps").into();
-        self.maps_reader.parse_file(mount.client.get_runtime(), path, parse_shared_inodes).await
     }
 
     fn get_current_lineage(&self, thread: ThreadId) -> Option<Rc<[u32]>> {
@@ -97,10 +91,12 @@ impl Processes {
         threads
     }
 
-    /// Whether one of those threads can have mapped `file`. `mappings` keeps the results of [`Self::read_mapped_inodes`].
+    /// Whether one of those threads can have mapped `file`. `mappings` keeps the inode numbers of each thread's shared
+    /// mappings, on any file system, or `None` if they are unknown.
     async fn has_mapping(
         &self,
         mount: &MountState,
+        reader: &ProcessFileReader,
         file: &OpenFile,
         caller: ThreadId,
         mappings: &mut HashMap<ThreadId, Option<Vec<u64>>>,
@@ -110,7 +106,8 @@ impl Processes {
         let numbers = [inode.0, mount.kernel_cache.inode_numbers.narrow_number(inode.0), file.node.id];
         for thread in self.list_writers(&file.node, caller) {
             if let Entry::Vacant(entry) = mappings.entry(thread) {
-                entry.insert(self.read_mapped_inodes(mount, thread).await);
+                let path = format!("/proc/{}/maps", thread.0).into();
+                entry.insert(reader.parse_file(mount.client.get_runtime(), path, parse_shared_inodes).await);
             }
             if mappings[&thread].as_ref().is_none_or(|ids| numbers.iter().any(|number| ids.contains(number))) {
                 return true;
@@ -161,14 +158,17 @@ impl ProcessModel for Processes {
         })
     }
 
-    fn is_mapped(&self, caller: ThreadId, content_id: u64) -> LocalBoxFuture<'_, bool> {
+    fn has_other_mapping<'a>(&'a self, caller: ThreadId, own: &'a File) -> LocalBoxFuture<'a, bool> {
         Box::pin(async move {
             let Some(mount) = self.mount.upgrade() else { return false };
-            let is_match =
-                |file: &OpenFile| file.is_mappable && file.get_content_id() == content_id && file.node.has_pages.get();
+            let is_match = |file: &OpenFile| {
+                let is_other = file.get_content_id() == own.get_content_id() && !std::ptr::eq(&**file, own);
+                is_other && file.is_mappable && file.node.has_pages.get()
+            };
             let file = mount.file_nodes.list_mappable_nodes().iter().find_map(|node| node.find_handle(is_match));
             let Some(file) = file else { return false };
-            self.has_mapping(&mount, &file, caller, &mut HashMap::default()).await
+            // A timeout fails the edit, so this takes the longer one.
+            self.has_mapping(&mount, &self.counters_reader, &file, caller, &mut HashMap::default()).await
         })
     }
 
@@ -185,7 +185,7 @@ impl ProcessModel for Processes {
                 if is_saved || !file.is_linked() || !node.has_pages.get() && !node.is_being_invalidated() {
                     continue;
                 }
-                if self.has_mapping(&mount, &file, caller, &mut mappings).await
+                if self.has_mapping(&mount, &self.maps_reader, &file, caller, &mut mappings).await
                     && node.truncation_lock.try_write().is_ok()
                 {
                     node.clone().start_invalidation(0, file.get_size());

@@ -5,6 +5,7 @@ use std::time::Duration;
 use futures_util::future::join_all;
 use pandofs_runtime::probe;
 use pandofs_server::accept_loss;
+use pandofs_store::import::is_awaiting_import;
 use pandofs_transport::{NodeId, Placement, REPLICA_COUNT, ReplicaMove, Service, SiteId};
 
 use super::FaultInjector;
@@ -128,12 +129,51 @@ impl FaultInjector<'_> {
     }
 
     async fn assert_leaders(&self, site: SiteId, timeout: Duration) {
-        let router = &self.cluster.administrator;
+        let (router, deadline) = (&self.cluster.administrator, self.simulation.get_time() + timeout);
         let assert_leader = async |shard| {
+            // Until its import, a leader answers no other request.
+            if router.layout.is_added_site(site) && is_awaiting_import(router, site, shard, timeout).await {
+                return;
+            }
+            let remaining = deadline.saturating_sub(self.simulation.get_time());
             let reply: Result<(), _> =
-                router.call_with_retries(site, shard, Service::Leadership, &(), timeout, timeout).await;
+                router.call_with_retries(site, shard, Service::Leadership, &(), remaining, remaining).await;
             assert!(reply.is_ok(), "{shard} of {site:?} has no leader after {timeout:?}");
         };
         join_all(self.cluster.layout.list_shards().map(assert_leader)).await;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use pandofs_runtime_sim::Simulation;
+    use pandofs_server::SimulatedCluster;
+    use pandofs_transport::Layout;
+
+    use super::*;
+    use crate::recorder::Recorder;
+    use crate::scenario::Scenario;
+
+    fn check_unimported_site(stopped_count: usize) {
+        Simulation::run(0, async |simulation| {
+            let (mut layout, site) = (Layout::create_uniform(&["austin", "munich"], 3, 1), SiteId(1));
+            layout.sites[site.to_index()].is_added = true;
+            let scenario = Scenario { layout, ..Scenario::generate(simulation) };
+            let recorder = Recorder::install([SiteId(0)].into_iter());
+            let cluster = SimulatedCluster::start(simulation, scenario.layout.clone(), scenario.options.clone()).await;
+            cluster.layout.list_nodes(site).take(stopped_count).for_each(|node| cluster.kill_node(node));
+            FaultInjector::new(&cluster, &scenario, &recorder).assert_leaders(site, RESTART_TIMEOUT).await;
+        });
+    }
+
+    #[test]
+    fn the_leaders_of_an_unimported_site_are_found() {
+        check_unimported_site(1);
+    }
+
+    #[test]
+    #[should_panic(expected = "has no leader")]
+    fn an_unimported_site_without_a_quorum_has_no_leaders() {
+        check_unimported_site(2);
     }
 }

@@ -192,15 +192,18 @@ struct Importer<'a> {
     attempt: u64,
 }
 
+/// Whether the leader of `shard` at the added site `site` answers within `timeout` that its import is unfinished.
+pub async fn is_awaiting_import(router: &Rc<ShardRouter>, site: SiteId, shard: ShardId, timeout: Duration) -> bool {
+    let request = ImportRequest { attempt: 0, step: ImportStep::GetState };
+    let reply = router.call_with_retries(site, shard, Service::Import, &request, ATTEMPT_TIMEOUT, timeout).await;
+    reply.is_ok_and(|state: ImportState| !state.is_active())
+}
+
 /// Those of `sites` that answer within `timeout` that their import is unfinished. Needs an administrator's certificate.
 pub async fn list_unimported_sites(router: &Rc<ShardRouter>, sites: &[SiteId], timeout: Duration) -> Vec<SiteId> {
     // This shard is activated last.
     let shard = ShardId(router.layout.data_shard_count);
-    let request = ImportRequest { attempt: 0, step: ImportStep::GetState };
-    let query_site = async |site| {
-        let reply = router.call_with_retries(site, shard, Service::Import, &request, ATTEMPT_TIMEOUT, timeout).await;
-        reply.is_ok_and(|state: ImportState| !state.is_active()).then_some(site)
-    };
+    let query_site = async |site| is_awaiting_import(router, site, shard, timeout).await.then_some(site);
     let added_sites = sites.iter().copied().filter(|&site| router.layout.is_added_site(site));
     join_all(added_sites.map(query_site)).await.into_iter().flatten().collect()
 }

@@ -197,8 +197,19 @@ fn list_site_problems(site: &SiteReport, now: f64) -> Vec<Problem> {
             "Start the nodes that are down. A shard needs two of three, and a new site all of its nodes.",
         ));
     }
-    if let Some(name) = site.awaited_nodes.first() {
-        let names = format_names(&site.awaited_nodes);
+    let is_recovering =
+        |name: &String| site.nodes.iter().any(|node| node.name == *name && node.state == NodeState::CatchingUp);
+    let (recovering_nodes, absent_nodes): (Vec<_>, Vec<_>) =
+        site.awaited_nodes.iter().cloned().partition(is_recovering);
+    if !recovering_nodes.is_empty() {
+        let names = format_names(&recovering_nodes);
+        let description = format!("replicas wait for running nodes that cannot confirm their own data: {names}");
+        let action = "Start any node that is down, and repair the links between the nodes. If two disks were emptied or \
+                      restored, retire the site, or stop one of those two and run `pandofs node accept-loss --cluster DIR NODE`.";
+        problems.push(create_problem(Unavailable, description, action));
+    }
+    if let Some(name) = absent_nodes.first() {
+        let names = format_names(&absent_nodes);
         let description = format!("restarted nodes cannot rule out that their disks are old, so they wait for {names}");
         let action = format!(
             "Start {names}. Only for a node that will not return, run `pandofs node accept-loss --cluster DIR {name}`."

@@ -3,7 +3,7 @@
 use std::rc::Rc;
 
 use pandofs_consensus::ConsensusOptions;
-use pandofs_runtime_sim::Simulation;
+use pandofs_runtime_sim::{Simulation, select_seeds};
 use pandofs_transport::{Placement, ReplicaMove, ShardId, SiteMap};
 
 use crate::cluster::{Cluster, SHARD, create_tiny_options, from_millis, get_node_id};
@@ -415,4 +415,69 @@ fn an_outgoing_leader_hands_over_although_the_preferred_replica_cannot_lead() {
         let is_ready = || cluster.get_group_status(2).ready_learner_index == Some(3);
         simulation.wait_until(from_millis(10_000), is_ready).await;
     });
+}
+
+/// Follows the runbook for a node that still runs.
+async fn stop_and_accept_loss(cluster: &mut Cluster<'_>, lost: usize) {
+    cluster.stop_node(lost).await;
+    for _ in 0..3 {
+        for index in (0..cluster.storages.len()).filter(|&index| index != lost) {
+            cluster.get_machine(index).consensus.accept_loss(lost as u16);
+        }
+        cluster.simulation.sleep(from_millis(1500)).await;
+    }
+    cluster.start_node(lost);
+}
+
+#[test]
+fn two_restored_replicas_continue_once_the_loss_of_one_is_accepted() {
+    let mut accepted_count = 0;
+    for seed in select_seeds(0..40) {
+        Simulation::run(seed, async |simulation| {
+            let generate = |limit| simulation.generate_random_below(limit);
+            let mut cluster = start_cluster(simulation).await;
+            let mut replicas = [0, 1, 2];
+            if generate(2) == 0 {
+                cluster.add_learner().await;
+                cluster.complete_move().await;
+                replicas[2] = 3;
+            }
+            replicas.rotate_left(generate(3) as usize);
+            replicas[..2].rotate_left(generate(2) as usize);
+            let [first, second, intact] = replicas;
+            let mut backups = Vec::new();
+            for index in [first, second] {
+                cluster.check_convergence().await;
+                cluster.kill_node(index);
+                backups.push((index, cluster.storages[index].create_copy()));
+                cluster.start_node(index);
+                cluster.run_load(100, from_millis(generate(2) * generate(3000))).await;
+            }
+            cluster.check_convergence().await;
+            backups.into_iter().for_each(|(index, storage)| cluster.replace_storage(index, storage));
+            if generate(2) == 0 {
+                cluster.kill_node(intact);
+            }
+            replicas.rotate_left(generate(3) as usize);
+            for index in replicas {
+                simulation.sleep(from_millis(generate(2) * generate(2000))).await;
+                if !cluster.is_running(index) {
+                    cluster.start_node(index);
+                }
+            }
+            simulation.sleep(from_millis(10_000)).await;
+            if !replicas.iter().any(|&index| cluster.get_group_status(index).is_leading) {
+                let awaited = [first, second, intact].map(|index| cluster.get_group_status(index).awaited_nodes);
+                assert_eq!(awaited, [vec![second as u16], vec![first as u16], vec![]]);
+                stop_and_accept_loss(&mut cluster, [first, second][generate(2) as usize]).await;
+                accepted_count += 1;
+            }
+            let are_voters = || replicas.iter().all(|&index| cluster.get_group_status(index).is_voter);
+            simulation.wait_until(from_millis(20_000), are_voters).await;
+            let commands = cluster.history.borrow().commands[&SHARD].clone();
+            let is_current = |&index| cluster.get_machine(index).read_commands(SHARD) == commands;
+            simulation.wait_until(from_millis(5000), || replicas.iter().all(is_current)).await;
+        });
+    }
+    assert!(accepted_count > 0, "no restore has needed a decision");
 }

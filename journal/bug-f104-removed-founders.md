@@ -10,13 +10,20 @@ for a newer map. Other shards wait for that one, so the first start needs no con
 
 The cluster file can be as old as the map, so the replica also asks the topology replicas of each other site for the map, and waits up to 2 s for them.
 
-**Remains.** Founders whose cluster files all predate every `node add`, and that reach no other site, have the files, disks and answers of their first start,
-so they must act as they did then. `founders_with_first_cluster_file` shows that, and is expected to fail. Only outside information helps:
+Founders whose cluster files all predate every `node add`, and that reach no other site, have the files, disks and answers of their first start,
+so they must act as they did then. But a client's cluster file lists the nodes that have replaced them, which are at least three. So a client sends no call
+until it has a map that lacks at most two nodes of its file, and no process adopts a map with fewer nodes than it knows. `node add` appends no node
+while an earlier one is unregistered, so that failed commands cannot lock clients out.
+
+**Remains.** A client that has the first cluster file too knows no current node, and gets the answers of a new cluster.
+`founders_and_mount_with_first_cluster_file` shows that, and is expected to fail. Only outside information helps:
 
 - A command `site create`, whose permission the nodes kept in memory, was built and passed the case. It was removed again, because every deployment that
   follows the released documents would no longer start.
 - A record of the removal beside the node's key was not built. The packaged unit makes that directory read-only, and an image of the machine lacks the record.
 
-**Cost.** No shard of a new site starts before all its nodes have, as the documents already said, and up to 2 s later.
+**Cost.** No shard of a new site starts before all its nodes have, as the documents already said, and up to 2 s later. The first call of a client
+waits for a map if its site has three added nodes. A file in which an earlier release has left three unregistered nodes needs their `node add` again.
 
-**Test.** `removed_and_emptied_founding_nodes_do_not_found_the_site_again`, and the case `founders_ask_other_sites`.
+**Test.** `removed_and_emptied_founding_nodes_do_not_found_the_site_again`, and the cases `founders_ask_other_sites`,
+`founders_with_first_cluster_file` and `failed_node_additions_keep_site_mountable`.

@@ -13,7 +13,7 @@ from common import BINARY, IS_CONTROL, Cluster, Result, run_case, run_command
 FOUNDING_NODES = [f"austin-{index}" for index in range(3)]
 
 
-def check_founding_nodes(work_directory: Path, site_count: int = 1) -> Result:
+def check_founding_nodes(work_directory: Path, site_count: int = 1, is_mount_outdated: bool = False) -> Result:
     cluster = Cluster(work_directory, f"--sites {site_count} --shards 2")
     (cluster.get_mount("austin") / "old").write_text("old")
     first_cluster_file = (cluster.directory / "cluster.toml").read_text()
@@ -30,6 +30,8 @@ def check_founding_nodes(work_directory: Path, site_count: int = 1) -> Result:
             (work_directory / node / "cluster.toml").write_text(first_cluster_file)
         subprocess.Popen([BINARY, "server", "--node", node, "--cluster", work_directory / node], stderr=subprocess.DEVNULL)
     time.sleep(3)
+    if is_mount_outdated and not IS_CONTROL:
+        (cluster.directory / "cluster.toml").write_text(first_cluster_file)
     mount = work_directory / "new-mount"
     mount.mkdir()
     if cluster.run_admin("mount", "--site", "austin", "--log-file", work_directory / "mount.log", mount, check=False).returncode:

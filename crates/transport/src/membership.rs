@@ -17,11 +17,12 @@ use tokio::sync::Notify;
 
 use crate::map_polling::{PollState, poll_map};
 use crate::{
-    CallError, Layout, LoopAddress, NodeAddresses, NodeId, Request, RouteError, Service, ShardId, ShardRouter,
-    SharedNetwork, SiteId, SiteMap,
+    CallError, Layout, LoopAddress, NodeAddresses, NodeId, REPLICA_COUNT, Request, RouteError, Service, ShardId,
+    ShardRouter, SharedNetwork, SiteId, SiteMap,
 };
 
 const FETCH_TIMEOUT: Duration = Duration::from_secs(2);
+const SEARCH_INTERVAL: Duration = Duration::from_millis(500);
 const CHANGE_ATTEMPT_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// The state that all [`Membership`] handles of one network share.
@@ -128,6 +129,17 @@ impl Membership {
         }
     }
 
+    /// Returns when the known map of `site` lacks too few nodes of the cluster file to form a site. Until then, those can
+    /// have replaced all nodes of the map, which can have been emptied and have founded the site again.
+    pub async fn wait_for_listed_nodes(&self, site: SiteId) {
+        while self.list_unmapped_nodes(site).len() >= REPLICA_COUNT {
+            let newer_map = self.wait_for_newer_map(site, self.peek_map(site).version);
+            if self.runtime.run_with_timeout(SEARCH_INTERVAL, newer_map).await.is_err() {
+                self.list_sources(site).into_iter().for_each(|node| self.request_map(node.into()));
+            }
+        }
+    }
+
     /// Asks all nodes of `site`, and returns the newest known map when a majority has answered, or no more will.
     pub async fn refresh_map(&self, site: SiteId) -> Rc<SiteMap> {
         let fetches: FuturesUnordered<_> =
@@ -176,9 +188,11 @@ impl Membership {
         self.get_map(site)
     }
 
-    /// Adopts `map`, which `site` has committed, if it is newer than the known one.
+    /// Adopts `map`, which `site` has committed, if it is newer than the known one. A map never loses a node record, so one
+    /// with fewer is from a second founding of the site.
     pub fn publish_map(&self, site: SiteId, map: Rc<SiteMap>) {
-        if map.version > self.get_map(site).version && map.is_valid(&self.layout) {
+        let known = self.get_map(site);
+        if map.version > known.version && map.nodes.len() >= known.nodes.len() && map.is_valid(&self.layout) {
             self.access_site(site, |known| known.map = map);
             self.network.get_map_cache().changed.notify_waiters();
         }

@@ -4,7 +4,7 @@ use std::path::PathBuf;
 use std::rc::Rc;
 use std::time::Duration;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use clap::{Args, Subcommand};
 use pandofs_cluster_config::{ClusterDirectory, NodeConfig};
 use pandofs_runtime_host::{Identity, run_with_router};
@@ -107,7 +107,8 @@ fn change_map(cluster: &ClusterDirectory, node: NodeId, change: &MapChange) -> R
 }
 
 /// Fails if the site has registered a node that the cluster file lacks, because an index could then name the wrong node.
-fn check_cluster_file(cluster: &ClusterDirectory, site_name: &str) -> Result<()> {
+/// Returns the names of the nodes that only the cluster file has.
+fn check_cluster_file(cluster: &ClusterDirectory, site_name: &str) -> Result<Vec<String>> {
     let site = cluster.find_site(site_name)?;
     let map =
         run_with_router(cluster, Identity::Administrator, async |router| router.membership.refresh_map(site).await)?;
@@ -116,7 +117,7 @@ fn check_cluster_file(cluster: &ClusterDirectory, site_name: &str) -> Result<()>
             cluster.get_config().find_node(NodeId { site, index }).is_some_and(|node| node.name == record.name);
         ensure!(is_listed, "the cluster file lacks node {}; use the copy to which that node was added", record.name);
     }
-    Ok(())
+    Ok(cluster.get_config().list_site_nodes(site).skip(map.nodes.len()).map(|(_, node)| node.name.clone()).collect())
 }
 
 /// Whether other nodes than `name` have any of `addresses`, and all of those are removed nodes of `site`.
@@ -135,7 +136,11 @@ impl AddCommand {
     fn run(self) -> Result<()> {
         let Self { cluster, site, name, address, data_address, data_directory } = self;
         let mut cluster = cluster.load_exclusive()?;
-        check_cluster_file(&cluster, &site)?;
+        // A client refuses a site that lacks several nodes of its cluster file.
+        let unregistered_names = check_cluster_file(&cluster, &site)?;
+        if let Some(previous) = unregistered_names.first().filter(|_| cluster.find_node(&name).is_err()) {
+            bail!("no node of {site} that answers has registered {previous}; repeat `pandofs node add` for it first");
+        }
         let reuses_addresses =
             is_reusing_addresses(&cluster, cluster.find_site(&site)?, &name, [&address, &data_address])?;
         let config = NodeConfig { name: name.clone(), address, data_address, data_directory, reuses_addresses };

@@ -17,7 +17,7 @@ use pandofs_transport::SiteId;
 use crate::displacements::{DirectoryPath, History, ignore_inaccessible};
 use crate::fallback::Fallback;
 use crate::incomplete_files::{IncompleteFile, join_path};
-use crate::lost_files::{FILE_CONCURRENCY, RecoveryError, append_suffix};
+use crate::lost_files::{FILE_CONCURRENCY, RecoveryError, list_serial_names};
 use crate::unfinished_rewrites::REWRITE_NANOSECONDS;
 use crate::{AccessMask, AttributeChanges, Client, Error, FileKind, Inode};
 
@@ -106,11 +106,10 @@ impl Client {
                 let Ownership { uid, gid, mode } = version.ownership;
                 let (uid, gid, mode) = (Some(uid), Some(gid), Some(mode as u16 & 0o777));
                 let ownership = AttributeChanges { uid, gid, mode, ..AttributeChanges::default() };
-                if self.save_copy(parent, &name, version, ownership).await?.is_none() {
-                    let suffix = format!(".{}-{inode}", version.timestamp.time);
-                    self.save_copy(parent, &append_suffix(&name, &suffix), version, ownership).await?;
-                }
-                Ok::<_, Error>(())
+                let other_names = list_serial_names(&name, format!(".{}-{inode}", version.timestamp.time));
+                self.save_copy(parent, [name.to_vec()].into_iter().chain(other_names), version, ownership)
+                    .await
+                    .map(drop)
             };
             stream::iter(versions).map(Ok).try_for_each_concurrent(FILE_CONCURRENCY, save_version).await?;
         }

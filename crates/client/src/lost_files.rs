@@ -192,10 +192,10 @@ impl Client {
             return self.finish_replacement(file, is_open).await;
         }
         let (mut content, mut alternative_paths) = (NewContent::EMPTY, Vec::new());
-        for (index, alternative) in fallback.alternatives.iter().enumerate() {
-            let serial = if index == 0 { String::new() } else { format!("-{}", index + 1) };
-            let name = append_suffix(&file.name, &format!(".recovered-{inode}{serial}"));
-            self.save_copy(file.parent, &name, &alternative.version, restrict_access(&current, alternative)).await?;
+        let mut names = list_serial_names(&file.name, format!(".recovered-{inode}"));
+        for alternative in &fallback.alternatives {
+            let ownership = restrict_access(&current, alternative);
+            let (_, name) = self.save_copy(file.parent, &mut names, &alternative.version, ownership).await?;
             alternative_paths.push(join_path(&file.ancestors, &name));
         }
         let mut replacement = None;
@@ -254,25 +254,36 @@ impl Client {
         Ok(NewContent { manifest: version.manifest.clone(), mtime: TimeUpdate::At(version.mtime), epochs })
     }
 
-    /// Creates a file with the content of `version`, unless an earlier round has. Returns `None` if another file has `name`.
+    /// Creates a file with the content of `version`, unless an earlier round has, under the first of `names` that no other
+    /// file has. Returns its inode and name.
     pub(crate) async fn save_copy(
         &self,
         parent: Inode,
-        name: &[u8],
+        names: impl Iterator<Item = Vec<u8>>,
         version: &DisplacedVersion,
         ownership: AttributeChanges,
-    ) -> Result<Option<Inode>, Error> {
-        let file = NewFile::Regular(self.retain_version(version).await?);
-        let created = match self.create_entry(parent, name, 0, file, Some(AccessMask::READ)).await {
-            Err(Error::Namespace(NamespaceError::IsDirectory)) => return Ok(None),
-            result => result?,
-        };
-        let is_copy = created.content.manifest == version.manifest;
-        if is_copy {
-            self.send_attribute_changes(created.attributes.inode, ownership).await?;
+    ) -> Result<(Inode, Vec<u8>), Error> {
+        for name in names {
+            let file = NewFile::Regular(self.retain_version(version).await?);
+            let created = match self.create_entry(parent, &name, 0, file, Some(AccessMask::READ)).await {
+                Err(Error::Namespace(NamespaceError::IsDirectory)) => continue,
+                result => result?,
+            };
+            if created.content.manifest == version.manifest {
+                self.send_attribute_changes(created.attributes.inode, ownership).await?;
+                return Ok((created.attributes.inode, name));
+            }
         }
-        Ok(is_copy.then_some(created.attributes.inode))
+        Err(NamespaceError::AlreadyExists.into())
     }
+}
+
+/// Yields `name` with `suffix`, and then with `-2`, `-3` and so on after that.
+pub(crate) fn list_serial_names(name: &[u8], suffix: String) -> impl Iterator<Item = Vec<u8>> {
+    (1u32..).map(move |serial| match serial {
+        1 => append_suffix(name, &suffix),
+        _ => append_suffix(name, &format!("{suffix}-{serial}")),
+    })
 }
 
 pub(crate) fn append_suffix(name: &[u8], suffix: &str) -> Vec<u8> {

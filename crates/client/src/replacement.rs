@@ -50,12 +50,7 @@ impl Client {
         version: &DisplacedVersion,
         ownership: AttributeChanges,
     ) -> Result<Inode, Error> {
-        for name in file.list_replacement_names() {
-            if let Some(inode) = self.save_copy(file.parent, &name, version, ownership).await? {
-                return Ok(inode);
-            }
-        }
-        Err(NamespaceError::AlreadyExists.into())
+        Ok(self.save_copy(file.parent, file.list_replacement_names(), version, ownership).await?.0)
     }
 
     /// Gives `replacement` the extended attributes and the names of `file`. After a failure, the next call continues.

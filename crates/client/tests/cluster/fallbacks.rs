@@ -349,6 +349,27 @@ fn a_rotated_log_keeps_both_its_own_version_and_the_one_that_it_replaced() {
 }
 
 #[test]
+fn an_alternative_version_is_saved_although_other_files_have_its_name() {
+    run_test(5, async |fixture| {
+        let [reader, writer] = [AUSTIN, MUNICH].map(|site| fixture.create_client(site));
+        for name in ["log", "log.1"] {
+            writer.write_file(name.as_bytes(), &generate_content(name)).await.unwrap();
+        }
+        let name = format!("log.1.recovered-{}", writer.resolve_path(b"log").await.unwrap());
+        writer.write_file(name.as_bytes(), b"unrelated").await.unwrap();
+        writer.create_symlink(Inode::ROOT, format!("{name}-2").as_bytes(), b"log.1").await.unwrap();
+        fixture.cluster.wait_for_replication().await;
+        fixture.cluster.simulation.drop_wan_file_data();
+        run_script(&fixture, &writer, "", "write log; mv log log.1; sleep 90").await;
+
+        let [file] = &retire_munich(&fixture).await[..] else { panic!() };
+        let [path] = &file.alternative_paths[..] else { panic!("{file:?}") };
+        assert!(reader.read_file(path).await.unwrap() == generate_content("log"));
+        assert_eq!(reader.read_file(name.as_bytes()).await.unwrap(), b"unrelated"[..]);
+    });
+}
+
+#[test]
 fn old_content_is_not_revealed_to_the_owner_of_its_replacement() {
     run_test(6, async |fixture| {
         let [reader, writer] = [AUSTIN, MUNICH].map(|site| fixture.create_client(site));

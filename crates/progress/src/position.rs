@@ -101,6 +101,8 @@ pub enum SyncError {
     Retired { site: SiteId },
     #[error("the cluster file lacks a site that site {} knows", site.0)]
     OutdatedLayout { site: SiteId },
+    #[error("the nodes of site {} have a cluster file that lacks site {}", site.0, added_site.0)]
+    UnknownSite { site: SiteId, added_site: SiteId },
 }
 
 impl SyncError {
@@ -127,6 +129,11 @@ impl SyncError {
                     get_name(site)
                 )
             }
+            Self::UnknownSite { site, added_site } => format!(
+                "the nodes of {} have a cluster file that lacks {}; restart them with the current one",
+                get_name(site),
+                get_name(added_site)
+            ),
             Self::Unavailable { site, shard } => format!("{shard} of {} has no reachable leader", get_name(site)),
             Self::Restored { site } => {
                 format!("{} was restored from an old backup, so its later writes reach no other site", get_name(site))

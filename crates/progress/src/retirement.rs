@@ -163,6 +163,9 @@ pub async fn retire_sites(
     let mut sites = lost_sites.to_vec();
     for (&survivor, position) in survivors.iter().zip(&positions) {
         position.check_layout(survivor, &router.layout)?;
+        if let Some(&added_site) = lost_sites.iter().find(|site| site.to_index() >= usize::from(position.site_count)) {
+            return Err(SyncError::UnknownSite { site: survivor, added_site });
+        }
         for Retirement { site, is_final, .. } in position.retirements.iterate() {
             if is_final && !sites.contains(&site) && positions.iter().any(|each| each.awaits_retirement(site)) {
                 sites.push(site);

@@ -9,6 +9,7 @@ use pandofs_runtime_host::{Identity, run_with_router};
 use pandofs_server::{AcceptedLoss, accept_loss, get_node_status};
 use pandofs_transport::Service;
 
+use super::node::check_cluster_file;
 use crate::arguments::ClusterArgument;
 use crate::output::print_line;
 
@@ -35,6 +36,7 @@ impl AcceptLossCommand {
     pub fn run(self) -> Result<()> {
         let (cluster, name) = (self.cluster.load()?, self.name);
         let lost = cluster.find_node(&name)?;
+        check_cluster_file(&cluster, cluster.get_layout().get_site_name(lost.site))?;
         run_with_router(&cluster, Identity::Administrator, async |router| {
             let is_answering = get_node_status(&router, lost, CALL_TIMEOUT).await.is_ok();
             ensure!(!is_answering, "{name} answers; repair its network, or stop it first if its data is lost");

@@ -108,14 +108,18 @@ fn change_map(cluster: &ClusterDirectory, node: NodeId, change: &MapChange) -> R
 
 /// Fails if the site has registered a node that the cluster file lacks, because an index could then name the wrong node.
 /// Returns the names of the nodes that only the cluster file has.
-fn check_cluster_file(cluster: &ClusterDirectory, site_name: &str) -> Result<Vec<String>> {
+pub(super) fn check_cluster_file(cluster: &ClusterDirectory, site_name: &str) -> Result<Vec<String>> {
     let site = cluster.find_site(site_name)?;
     let map =
         run_with_router(cluster, Identity::Administrator, async |router| router.membership.refresh_map(site).await)?;
     for (index, record) in (0..).zip(&map.nodes) {
         let is_listed =
             cluster.get_config().find_node(NodeId { site, index }).is_some_and(|node| node.name == record.name);
-        ensure!(is_listed, "the cluster file lacks node {}; use the copy to which that node was added", record.name);
+        ensure!(
+            is_listed,
+            "the cluster file lacks node {}, or lists it out of order; use the copy to which that node was added",
+            record.name
+        );
     }
     Ok(cluster.get_config().list_site_nodes(site).skip(map.nodes.len()).map(|(_, node)| node.name.clone()).collect())
 }

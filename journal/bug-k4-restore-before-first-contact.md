@@ -15,11 +15,15 @@ own cluster file. An imported site did not know the last item before its snapsho
 awaits its import now answers. An answer from a node with more sites in its cluster file does not count. An import stores the source's last item of
 each shard. A majority of sites would not do: in the first history, the restored site is in two majorities that share no other site.
 
-**Remains.** A site whose disks were all emptied founds itself again, and the first history then forks as before (`emptied_site_forks_history`, expected
-to fail). Its disks and every answer equal those of a first start: see `bug-f104-removed-founders.md`.
+A site whose disks were all emptied founds itself again, and its disks and every answer equal those of a first start. So each node records its first start
+in the cluster directory, and one that finds the record but no log does not count as a founder (`emptied_site_forks_history`).
+
+**Remains.** A machine that has lost that record too, or could not write it, has the files of a first start (`reinstalled_site_forks_history`, expected to
+fail). It must act as it did then, because any two new sites are documented to exchange writes. Requiring the answer of one fixed site would be safe, but
+would hold the writes of deployments that start that site last.
 
 **Cost.** A site whose nodes all restart while another has never been started now waits for it, or for `site resume`. So does one whose cluster file
-is older than that of a peer. An import opens a second snapshot. Sites that an earlier release imported learn the last item with the next write.
+is older than that of a peer. So does a site that is emptied and started again before its first use. An import opens a second snapshot. Sites that an earlier release imported learn the last item with the next write.
 
-**Test.** `a_site_that_is_restored_from_before_its_first_contact_sends_nothing`,
+**Test.** `a_lost_log_is_remembered_across_starts`, `a_site_that_is_restored_from_before_its_first_contact_sends_nothing`,
 `a_site_that_is_restored_with_a_layout_from_before_an_addition_sends_nothing` and `an_imported_site_detects_a_restore_of_its_idle_source`.

@@ -6,6 +6,7 @@
 //! | `certificates/authority.pem` | The certificate that signs all others |
 //! | `certificates/ROLE.pem`, `ROLE.key` | For `administrator`, `client`, `client-root-trusted` or `node-NODE` |
 //! | `certificates/revocations.crl` | The revocation list, if there is one |
+//! | `started/` | The nodes that have started with this directory, which write it themselves |
 //!
 //! The directory that `initialize` creates also holds the files of the [`Authority`].
 

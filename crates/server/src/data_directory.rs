@@ -4,6 +4,7 @@
 //! |---|---|
 //! | `lock` | Empty; locked by the running process |
 //! | `identity.toml` | `format_version`, `cluster_id`, `node_name` and the `layout` at the last start |
+//! | `emptied` | Empty; exists if the node has had another log before this one |
 //! | `revocations.crl` | The newest revocation list that the node has learned, if any |
 //! | `log/`, `metadata/` | The Raft log and the engine of the first metadata event loop |
 //! | `log-N/`, `metadata-N/` | Those of each further loop |
@@ -22,10 +23,12 @@ use pandofs_transport::{Layout, Plane};
 use serde::{Deserialize, Serialize};
 
 use crate::ServerError;
+use crate::first_start::create_empty_file;
 
 const FORMAT_VERSION: u32 = 3;
 const LOCK_FILE_NAME: &str = "lock";
 const IDENTITY_FILE_NAME: &str = "identity.toml";
+const EMPTIED_FILE_NAME: &str = "emptied";
 const TEMPORARY_FILE_NAME: &str = "identity.toml.new";
 
 #[derive(Serialize, Deserialize)]
@@ -82,6 +85,15 @@ impl DataDirectory {
         };
         let suffix = if loop_index == 0 { String::new() } else { format!("-{loop_index}") };
         names.map(|name| self.path.join(format!("{name}{suffix}")))
+    }
+
+    /// Returns whether the node has ever lost its log. Call before the log is opened.
+    pub fn detect_emptying(&self, has_started_before: bool) -> Result<bool, ServerError> {
+        let [log_path, _] = self.get_loop_paths(Plane::Metadata, 0);
+        if has_started_before && !log_path.exists() {
+            create_empty_file(&self.path, EMPTIED_FILE_NAME).map_err(attach_path(&self.path))?;
+        }
+        Ok(self.path.join(EMPTIED_FILE_NAME).exists())
     }
 
     fn has_data(&self) -> bool {
@@ -152,6 +164,23 @@ mod tests {
         assert_refused(&path, &identity, "another process");
         drop(directory);
         DataDirectory::open(&path, &identity).unwrap();
+    }
+
+    #[test]
+    fn a_lost_log_is_remembered_across_starts() {
+        let (root, identity) = (tempfile::tempdir().unwrap(), create_identity());
+        let path = root.path().join("data");
+        let start_node = |identity| {
+            let directory = DataDirectory::open(&path, identity).unwrap();
+            let is_emptied = directory.detect_emptying(crate::first_start::record_start(root.path(), identity));
+            fs::create_dir_all(path.join("log")).unwrap();
+            is_emptied.unwrap()
+        };
+        assert_eq!([start_node(&identity), start_node(&identity)], [false, false]);
+        fs::remove_dir_all(&path).unwrap();
+        assert_eq!([start_node(&identity), start_node(&identity)], [true, true]);
+        fs::remove_dir_all(&path).unwrap();
+        assert!(!start_node(&NodeIdentity { cluster_id: "second".into(), ..create_identity() }));
     }
 
     #[test]

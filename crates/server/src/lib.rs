@@ -9,6 +9,8 @@ mod balancer;
 #[cfg(feature = "production")]
 mod data_directory;
 mod disk_health;
+#[cfg(feature = "production")]
+mod first_start;
 mod founding;
 mod planes;
 #[cfg(feature = "production")]

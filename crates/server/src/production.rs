@@ -23,6 +23,7 @@ use pandofs_transport::{LoopAddress, NodeId, Plane, Request, Role, Service};
 use tokio::sync::{Barrier, SetOnce};
 
 use crate::data_directory::{DataDirectory, NodeIdentity, attach_path};
+use crate::first_start::record_start;
 use crate::planes::list_tables;
 use crate::shutdown::shut_down_on_sigterm;
 use crate::{DiskMonitor, DiskRole, LoopResources, NodeOptions, ServerError, start_data_plane, start_metadata_loop};
@@ -39,12 +40,14 @@ pub fn run_node(cluster: &ClusterDirectory, node: NodeId) -> Result<(), ServerEr
         layout: cluster.get_layout().clone(),
     };
     let directory = DataDirectory::open(&cluster.get_data_directory(node), &identity)?;
+    let is_emptied = directory.detect_emptying(record_start(cluster.get_path(), &identity))?;
     cluster.load_revocation_file(&cluster.get_data_directory(node)).map_err(HostError::from)?;
     let metadata_loop_count = cluster.get_layout().event_loop_count;
     let host = NodeHost {
         cluster,
         node,
         directory,
+        is_emptied,
         disk_monitor: Arc::default(),
         data_plane_started: Barrier::new(usize::from(metadata_loop_count) + 1),
         handover_ended: Barrier::new(metadata_loop_count.into()),
@@ -68,6 +71,7 @@ struct NodeHost<'a> {
     cluster: &'a ClusterDirectory,
     node: NodeId,
     directory: DataDirectory,
+    is_emptied: bool,
     disk_monitor: Arc<DiskMonitor>,
     data_plane_started: Barrier,
     handover_ended: Barrier,
@@ -142,7 +146,9 @@ impl NodeHost<'_> {
             let report_counters = |Request { responder, .. }| responder(Ok(encode(&read_counters())));
             resources.network.register_handler(Service::Counters, Rc::new(report_counters));
         }
-        let consensus = start_metadata_loop(resources, create_loop_options(self.cluster.get_config()))?;
+        let mut options = create_loop_options(self.cluster.get_config());
+        options.store.is_emptied_node = self.is_emptied;
+        let consensus = start_metadata_loop(resources, options)?;
         if is_first_loop {
             tracing::info!(node = self.cluster.get_node_name(self.node), "node started");
         }

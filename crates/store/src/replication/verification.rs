@@ -6,7 +6,7 @@
 //! The result stays in memory, where no backup restores it, and every event loop copies it from the topology replicas. So it
 //! outlasts failovers and rolling restarts.
 //!
-//! While a process that has founded the site runs, a site with which no answering one has ever had contact is not waited for.
+//! While a process that has founded the site on its first disk runs, a site with which no answering one has ever had contact is not waited for.
 //! Later it is, because a backup can be older than any contact.
 
 use std::cell::{Cell, RefCell};
@@ -72,7 +72,7 @@ enum Request {
     GetPosition { origin: SiteId, target: SiteId },
     /// Whether the shard's own log has all that `peer` has of it.
     Compare { peer: SiteId, position: StreamPosition },
-    /// For any replica of the topology shard: whether its process has seen that group start from empty disks.
+    /// For any replica of the topology shard: whether its process has seen that group start from disks that are new, not emptied.
     IsFounder,
 }
 
@@ -251,7 +251,9 @@ impl Replication {
         let is_peer = |other| self.shards.list_peer_sites().any(|peer| peer == other);
         let is_confirmed = match request {
             Request::IsVerified => self.verification.is_verified.get(),
-            Request::IsFounder => self.shards.consensus.has_founded(ShardId::TOPOLOGY),
+            Request::IsFounder => {
+                self.shards.consensus.has_founded(ShardId::TOPOLOGY) && !self.shards.options.is_emptied_node
+            }
             Request::Accept if shard == ShardId::TOPOLOGY => {
                 get_leader()?;
                 let is_accepted = !self.gossip.borrow().is_refused(site);

@@ -11,4 +11,5 @@ Found by a model tester.
   waits the full time if the write has started: in seed 1148 of the simulator, a concurrent call of the same thread published the empty file.
 - **Cost.** That wait. Readers can see an empty file if the first write comes later, as on a local disk.
 - **Test.** `tests/cases/marker_precedes_truncation.py`, `tests/cases/truncations_stall_other_users.py`,
-  `the_change_of_another_thread_follows_a_truncation_and_its_prompt_write`.
+  `the_change_of_another_thread_follows_a_truncation_and_its_prompt_write`. `the_change_of_another_thread_publishes_no_half_of_a_rewrite` first
+  expected the old content beside the marker, which is this bug. It now polls from two sites throughout a rewrite.

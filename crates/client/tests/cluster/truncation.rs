@@ -2,11 +2,11 @@
 
 use std::time::Duration;
 
-use futures_util::future::{join, join_all};
+use futures_util::future::{join, join_all, join4};
 use pandofs_client::{Inode, OpenOptions, ThreadId};
 use pandofs_transport::NodeId;
 
-use crate::fixture::{AUSTIN, Fixture, open_path, run_test};
+use crate::fixture::{AUSTIN, Fixture, MUNICH, open_path, run_test};
 
 pub const TRUNCATE: OpenOptions = OpenOptions { truncate: true, ..OpenOptions::WRITE };
 
@@ -83,6 +83,34 @@ fn the_change_of_another_thread_follows_a_truncation_and_its_prompt_write() {
                 assert_eq!(other.read_file(b"f").await.unwrap(), expected);
             };
             join(write, check_order).await;
+        });
+    }
+}
+
+/// The other thread's change waits for 500 ms. After that it must show the truncation, which has preceded it.
+#[test]
+fn the_change_of_another_thread_publishes_no_half_of_a_rewrite() {
+    for write_delay_ms in [0, 30, 300, 490] {
+        run_test(4, async |fixture| {
+            let client = fixture.create_client(AUSTIN);
+            client.write_file(b"f", b"old").await.unwrap();
+            fixture.sleep(Duration::from_secs(5)).await;
+            let file = open_path(&client.with_thread(ThreadId(1)), "f", TRUNCATE).await;
+            let write = async {
+                fixture.sleep(Duration::from_millis(write_delay_ms)).await;
+                file.write_at(0, b"new").await.unwrap();
+            };
+            let change = async { client.with_thread(ThreadId(2)).write_file(b"marker", b"x").await.unwrap() };
+            let check_reads = async |site| {
+                let (reader, mut has_marker) = (fixture.create_client(site), false);
+                while !has_marker {
+                    has_marker = reader.resolve_path(b"marker").await.is_ok();
+                    let content = reader.read_file(b"f").await.unwrap();
+                    assert!(content == "new" || content == "old" && !has_marker, "{content:?}");
+                    fixture.sleep(Duration::from_millis(1)).await;
+                }
+            };
+            join4(write, change, check_reads(AUSTIN), check_reads(MUNICH)).await;
         });
     }
 }

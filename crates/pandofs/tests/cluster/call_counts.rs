@@ -8,7 +8,7 @@ use std::time::{Duration, UNIX_EPOCH};
 use pandofs_cluster_config::ClusterDirectory;
 use pandofs_runtime_host::{Identity, run_with_router};
 use pandofs_server::get_node_status;
-use rustix::fs::{CWD, FileType, Mode, mknodat};
+use rustix::fs::{CWD, FileType, Mode, OFlags, mknodat, open};
 
 use crate::harness::{TIMEOUT, TestCluster, run_script};
 
@@ -63,17 +63,17 @@ impl Drop for UncachedMount {
 fn an_open_makes_no_call_after_it_has_created_its_file() {
     let mount = UncachedMount::start();
     let expected = mount.count_calls("mknod", |path| mknodat(CWD, path, FileType::RegularFile, Mode::RWXU, 0).unwrap());
-    let create_file = |path: &Path| drop(File::options().write(true).create_new(true).open(path).unwrap());
-    // The release of the truncation mark follows the `close` in the background.
-    let [read_count, mutation_count] = mount.count_calls("open", create_file);
+    let create_file = |path: &Path, access| {
+        File::from(open(path, access | OFlags::CREATE | OFlags::EXCL | OFlags::CLOEXEC, Mode::RWXU).unwrap())
+    };
+    assert_eq!(mount.count_calls("read", |path| drop(create_file(path, OFlags::RDONLY))), expected);
+    // The `close` sends exactly one commit, which also ends the truncation mark of a writable handle.
+    let save_file = |path: &Path, access| create_file(path, access).write_all(b"x").unwrap();
+    assert_eq!(mount.count_calls("write", |path| save_file(path, OFlags::WRONLY)), [expected[0], expected[1] + 1]);
+    // The release of the claim follows in the background.
+    let [read_count, mutation_count] = mount.count_calls("claim", |path| save_file(path, OFlags::RDWR));
     assert!(
-        read_count == expected[0] && mutation_count <= expected[1] + 1,
-        "{read_count} reads, {mutation_count} mutations"
-    );
-    // So does that of the claim.
-    let [read_count, mutation_count] = mount.count_calls("claim", |path| drop(File::create_new(path).unwrap()));
-    assert!(
-        read_count <= expected[0] + 1 && mutation_count <= expected[1] + 1,
+        read_count <= expected[0] + 1 && mutation_count == expected[1] + 1,
         "{read_count} reads, {mutation_count} mutations"
     );
 }

@@ -93,6 +93,9 @@ impl File {
         let previous = state.appends.unfinished.get();
         let is_continuation =
             previous.is_some_and(|append| (append.thread, append.write_count) == (thread, write_count));
+        if !is_continuation {
+            self.wait_for_earlier_stores().await;
+        }
         if may_continue && !is_continuation && self.may_clear_set_id_bits() {
             state.appends.unfinished.take();
             self.apply_edit(async || Ok(())).await?;

@@ -23,9 +23,11 @@ use crate::{Client, Error};
 /// The maximum delay before a stale commit is repeated grows by this much with each attempt.
 const REBASE_DELAY_STEP: Duration = Duration::from_micros(500);
 /// A file that waits longer for data from another site delays only the calls that evidently depend on it.
-const STALL_TIME: Duration = Duration::from_millis(500);
+pub(crate) const STALL_TIME: Duration = Duration::from_millis(500);
 /// After this many attempts, a group no longer grows by the files that were edited while it waited for its locks.
 const MAX_REGROUP_COUNT: u32 = 8;
+/// After this many write-backs, edits are committed without waiting for further stores.
+const MAX_WRITE_BACK_COUNT: u32 = 8;
 /// A call waits this often for the first writes of truncated files, before it commits them as empty ones.
 const MAX_FIRST_WRITE_WAIT_COUNT: u32 = 500;
 const FIRST_WRITE_POLL_INTERVAL: Duration = Duration::from_millis(1);
@@ -68,6 +70,15 @@ enum Attempt {
     Outdated,
     /// A file of the group has just been truncated.
     AwaitsFirstWrite,
+    /// An edit of the group can have followed stores that the client lacks.
+    AwaitsStores,
+}
+
+/// The [write-backs](crate::mapped_stores) of one barrier.
+#[derive(Default)]
+struct WriteBacks {
+    count: u32,
+    pauses: Vec<Rc<()>>,
 }
 
 impl Client {
@@ -113,19 +124,23 @@ impl Client {
         }
         let barrier = Barrier { trigger, target, last_number: self.shared.files.get_last_number() };
         let (runtime, mut deadline, mut attempt_count, mut regroup_count) = (self.get_runtime(), None, 0, 0);
-        let mut wait_count = 0;
+        let (mut wait_count, mut write_backs) = (0, WriteBacks::default());
         loop {
             let group = self.select_group(barrier);
             if group.is_empty() {
                 return Ok(());
             }
             let (may_grow, may_wait) = (regroup_count < MAX_REGROUP_COUNT, wait_count < MAX_FIRST_WRITE_WAIT_COUNT);
-            match Box::pin(self.commit_group(barrier, &group, may_grow, may_wait)).await {
+            match Box::pin(self.commit_group(barrier, &group, may_grow, may_wait, &mut write_backs)).await {
+                Ok(Attempt::AwaitsStores) => {
+                    write_backs.pauses = Box::pin(self.write_back_earlier_stores(barrier, &group)).await;
+                    write_backs.count += 1;
+                }
                 Ok(Attempt::AwaitsFirstWrite) => {
                     runtime.sleep(FIRST_WRITE_POLL_INTERVAL).await;
                     wait_count += 1;
                 }
-                Ok(Attempt::Saved) => {}
+                Ok(Attempt::Saved) => write_backs.count = 0,
                 Ok(Attempt::Outdated) => regroup_count += 1,
                 Ok(Attempt::Refused) => {
                     let now = runtime.get_monotonic_time();
@@ -183,6 +198,7 @@ impl Client {
         group: &[Rc<FileState>],
         may_grow: bool,
         may_wait: bool,
+        write_backs: &mut WriteBacks,
     ) -> Result<Attempt, Error> {
         // No other file stays locked while one waits for another site.
         for state in group.iter().filter(|state| group.len() > 1 && state.origins.is_stalled.get()) {
@@ -225,6 +241,11 @@ impl Client {
         if members.is_empty() || may_grow && members.len() < current.len() {
             return Ok(Attempt::Outdated);
         }
+        let needs_write_back = members.iter().any(|(state, _)| state.earlier_stores.needs_write_back());
+        if needs_write_back && write_backs.count < MAX_WRITE_BACK_COUNT {
+            return Ok(Attempt::AwaitsStores);
+        }
+        write_backs.pauses.clear();
         if may_wait && members.iter().any(|(state, _)| self.awaits_first_write(barrier, state)) {
             return Ok(Attempt::AwaitsFirstWrite);
         }

@@ -49,9 +49,19 @@ pub trait ProcessModel {
         Box::pin(async { false })
     }
 
+    /// Whether any file but that with the content id `edited_content` can have stores that the client lacks.
+    fn may_have_stores(&self, _edited_content: u64) -> bool {
+        false
+    }
+
     /// Passes to the client what `caller` has written to memory mappings. It may call the client, but only for edits.
     /// `saved_content` is the [content id](crate::File::get_content_id) of a file that the call saves by itself.
     fn write_back_mappings(&self, caller: ThreadId, saved_content: Option<u64>) -> LocalBoxFuture<'_, ()>;
+
+    /// Like [`Self::write_back_mappings`], for any file but that with `locked_content`, for which it does not wait.
+    fn write_back_other_mappings(&self, writer: ThreadId, locked_content: Option<u64>) -> LocalBoxFuture<'_, ()> {
+        self.write_back_mappings(writer, locked_content)
+    }
 
     /// Moves the other files that `caller` has open to their current versions, after it has locked `locked_content`.
     fn refresh_open_files(&self, caller: ThreadId, locked_content: u64) -> LocalBoxFuture<'_, Result<(), Error>>;
@@ -197,7 +207,7 @@ impl Client {
         callers.extend((!is_internal).then_some(self.thread));
         loop {
             for state in added {
-                last_number = last_number.max(state.get_last_edit().number);
+                last_number = last_number.max(state.get_last_edit().number).max(state.earlier_stores.last_number.get());
                 for writer in state.origins.list_writers() {
                     if !callers.contains(&writer) {
                         callers.push(writer);

@@ -378,6 +378,7 @@ impl File {
     }
 
     pub async fn write_at(&self, offset: u64, data: &[u8]) -> Result<(), Error> {
+        self.wait_for_earlier_stores().await;
         let _view_guard =
             self.keep_unread_version(offset).await.inspect_err(|_| self.undo_cached_write(offset, data))?;
         self.apply_edit(async || {

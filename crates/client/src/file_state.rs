@@ -17,6 +17,7 @@ use crate::commit::PendingCommit;
 use crate::dependencies::{EditOrigins, ThreadId};
 use crate::file_table::FileTable;
 use crate::locks::LockState;
+use crate::mapped_stores::EarlierStores;
 use crate::mapping_claim::HeldClaim;
 use crate::page_cache::Pages;
 use crate::remote_versions::Writer;
@@ -51,6 +52,7 @@ pub(crate) struct FileState {
     /// Set while a change of both times waits for the commit of the edits.
     pub pending_atime: Cell<Option<TimeUpdate>>,
     pub origins: EditOrigins,
+    pub earlier_stores: EarlierStores,
     pub appends: Appends,
     /// Each running edit holds a clone.
     pub running_edits: Rc<()>,
@@ -123,6 +125,7 @@ impl FileState {
             stale_count: Cell::new(0),
             pending_atime: Cell::new(None),
             origins: EditOrigins::default(),
+            earlier_stores: EarlierStores::default(),
             appends: Appends::default(),
             running_edits: Rc::default(),
             mark: RefCell::default(),

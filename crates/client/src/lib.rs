@@ -46,6 +46,7 @@ mod lock_set;
 mod locks;
 mod lost_and_found;
 mod lost_files;
+mod mapped_stores;
 mod mapping_claim;
 mod occupants;
 mod page_cache;

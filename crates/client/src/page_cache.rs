@@ -236,6 +236,7 @@ impl File {
         let current_cache = current_cache.filter(|_| !state.pages.is_cache_distrusted.take());
         let old = if current_cache.is_none() { state.take_cached_snapshot(&range) } else { None };
         edit(&state.editor)?;
+        self.record_earlier_stores();
         state.pages.start_invalidation(first_offset, self.get_size(), current_cache);
         match old {
             Some(old) => self.client.record_change(state, range.clone(), (old, range.start)),

@@ -118,6 +118,12 @@ impl OpenNode {
         self.handles.borrow().iter().filter_map(Weak::upgrade).find(|file| is_match(file))
     }
 
+    /// A handle whose mappings can have stores that the client lacks, unless the content id is `excluded_content`.
+    pub fn find_mapping_handle(&self, excluded_content: Option<u64>) -> Option<Rc<OpenFile>> {
+        self.find_handle(|file| file.is_mappable && file.is_linked() && Some(file.get_content_id()) != excluded_content)
+            .filter(|_| self.has_pages.get() || self.is_being_invalidated())
+    }
+
     pub fn list_handles(&self) -> Vec<Rc<OpenFile>> {
         self.handles.borrow().iter().filter_map(Weak::upgrade).collect()
     }

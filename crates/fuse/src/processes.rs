@@ -115,6 +115,26 @@ impl Processes {
         }
         false
     }
+
+    /// Only an invalidation makes the kernel write back, and it drops the clean pages too. So this checks first that the
+    /// file is mapped.
+    async fn write_back_nodes(&self, caller: ThreadId, saved_content: Option<u64>, locked_content: Option<u64>) {
+        let Some(mount) = self.mount.upgrade() else { return };
+        let mut mappings = HashMap::default();
+        for node in mount.file_nodes.list_mappable_nodes() {
+            if node.find_handle(|file| Some(file.get_content_id()) == locked_content).is_some() {
+                continue;
+            }
+            drop(node.write_back_lock.write().await);
+            let Some(file) = node.find_mapping_handle(saved_content) else { continue };
+            if self.has_mapping(&mount, &self.maps_reader, &file, caller, &mut mappings).await
+                && node.truncation_lock.try_write().is_ok()
+            {
+                node.clone().start_invalidation(0, file.get_size());
+                node.wait_for_invalidation().await;
+            }
+        }
+    }
 }
 
 impl ProcessModel for Processes {
@@ -172,27 +192,12 @@ impl ProcessModel for Processes {
         })
     }
 
-    /// Only an invalidation makes the kernel write back, and it drops the clean pages too. So this checks first that the
-    /// file is mapped.
     fn write_back_mappings(&self, caller: ThreadId, saved_content: Option<u64>) -> LocalBoxFuture<'_, ()> {
-        Box::pin(async move {
-            let Some(mount) = self.mount.upgrade() else { return };
-            let mut mappings = HashMap::default();
-            for node in mount.file_nodes.list_mappable_nodes() {
-                drop(node.write_back_lock.write().await);
-                let Some(file) = node.find_handle(|file| file.is_mappable) else { continue };
-                let is_saved = Some(file.get_content_id()) == saved_content;
-                if is_saved || !file.is_linked() || !node.has_pages.get() && !node.is_being_invalidated() {
-                    continue;
-                }
-                if self.has_mapping(&mount, &self.maps_reader, &file, caller, &mut mappings).await
-                    && node.truncation_lock.try_write().is_ok()
-                {
-                    node.clone().start_invalidation(0, file.get_size());
-                    node.wait_for_invalidation().await;
-                }
-            }
-        })
+        Box::pin(self.write_back_nodes(caller, saved_content, None))
+    }
+
+    fn write_back_other_mappings(&self, writer: ThreadId, locked_content: Option<u64>) -> LocalBoxFuture<'_, ()> {
+        Box::pin(self.write_back_nodes(writer, None, locked_content))
     }
 }
 

@@ -3,7 +3,7 @@
 Found by a model tester.
 
 - **Symptom.** A read of bytes that had arrived took 45 s beside an `O_RDWR | O_APPEND` write to the same file.
-- **Cause.** Each read waited for any earlier cached write, whatever its offset. By reading, a new `open` also waits for the page that the append keeps locked.
-- **Fix.** A read that ends before the write does not wait. The `open` still does, as in 0.2.0; no fix was tried.
+- **Cause.** Each read waited for any earlier cached write, whatever its offset. A new `open` also waited for the page that the append keeps locked.
+- **Fix.** A read that ends before the write does not wait. An `open` during a cached write keeps the pages, which invalidations keep current while the file is open.
 - **Cost.** None.
-- **Test.** `tests/cases/waiting_append_blocks_open_reader.py`, and `waiting_append_blocks_local_read.py`, which is expected to fail.
+- **Test.** `tests/cases/waiting_append_blocks_open_reader.py` and `waiting_append_blocks_local_read.py`.

@@ -146,7 +146,8 @@ impl Context {
         let keeps_pages = self.mount.page_versions.borrow_mut().open_file(file.node.id, file.page_version);
         let mut flags = FopenFlags::empty();
         flags.set(FopenFlags::FOPEN_DIRECT_IO, file.is_direct);
-        flags.set(FopenFlags::FOPEN_KEEP_CACHE, keeps_pages);
+        // To drop the pages, the kernel would wait for a write, which can be waiting for another site.
+        flags.set(FopenFlags::FOPEN_KEEP_CACHE, keeps_pages || file.node.has_locked_current_pages());
         Box::new(move || (self.mount.files.insert(file), flags))
     }
 

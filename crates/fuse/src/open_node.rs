@@ -70,6 +70,8 @@ pub(crate) struct OpenNode {
     pub cached_write_lock: Mutex<()>,
     /// Where the kernel has put the last such write.
     pub cached_write_offset: Cell<u64>,
+    /// Whether the kernel can have outdated pages that only an open drops.
+    has_skipped_invalidation: Cell<bool>,
     pub fills: PageFills,
     /// Whether the kernel has ignored a new mode or owner.
     has_outdated_ownership: Cell<bool>,
@@ -99,6 +101,7 @@ impl OpenNode {
             write_back_lock: RwLock::new(()),
             cached_write_lock: Mutex::new(()),
             cached_write_offset: Cell::new(0),
+            has_skipped_invalidation: Cell::new(false),
             fills: PageFills::default(),
             has_outdated_ownership: Cell::new(false),
             write_back_count: Cell::new(0),
@@ -126,6 +129,11 @@ impl OpenNode {
 
     pub fn list_handles(&self) -> Vec<Rc<OpenFile>> {
         self.handles.borrow().iter().filter_map(Weak::upgrade).collect()
+    }
+
+    /// Whether a running write has locked a page, and the others are current: an earlier open has dropped the older ones.
+    pub fn has_locked_current_pages(&self) -> bool {
+        self.cached_write_lock.try_lock().is_err() && !self.has_skipped_invalidation.get()
     }
 
     pub fn is_being_invalidated(&self) -> bool {
@@ -238,7 +246,7 @@ impl PageCache for OpenNode {
         self.mount.page_versions.borrow_mut().remove(self.id);
         // The kernel drops the pages at the open of the next reader. After a rebase, appenders need the new size.
         if offset > 0 && self.find_handle(|file| file.is_readable()).is_none() {
-            return;
+            return self.has_skipped_invalidation.set(true);
         }
         let is_running = self.is_being_invalidated();
         self.requested_count.update(|count| count + 1);

@@ -9,7 +9,8 @@ use std::time::Duration;
 
 use futures_util::future::{join, join_all, select};
 use pandofs_protocol::{
-    Call, ClaimAction, ClaimRequests, ClaimSession, ClaimTicket, ClaimWatch, Claimant, MappingClaim, OpenFile, ShardMap,
+    Call, ClaimAction, ClaimRequests, ClaimSession, ClaimTicket, ClaimWatch, Claimant, LockRegistration, MappingClaim,
+    OpenFile, ShardMap,
 };
 use pandofs_runtime::HashMap;
 use pandofs_transport::ShardId;
@@ -17,7 +18,7 @@ use pandofs_transport::ShardId;
 use crate::dependencies::{ThreadId, Trigger};
 use crate::error::expect_reply;
 use crate::file_state::FileState;
-use crate::{AccessMask, Client, Error, File, Inode};
+use crate::{AccessMask, Client, Error, File, Inode, LockRange};
 
 /// Most files are closed before this, and cost no watch.
 const WATCH_DELAY: Duration = Duration::from_millis(20);
@@ -42,6 +43,8 @@ pub(crate) struct HeldClaim {
     request: Cell<MappingClaim>,
     /// `None` if the claim is lost.
     session: Cell<Option<ClaimSession>>,
+    /// The locks of the file at the last watch that has confirmed the claim.
+    confirmed_locks: Cell<Option<LockRegistration>>,
 }
 
 impl FileState {
@@ -53,7 +56,17 @@ impl FileState {
 
 impl HeldClaim {
     fn new(client: &Client, request: MappingClaim, session: Option<ClaimSession>) -> Self {
-        Self { client: client.clone(), state: Weak::new(), request: Cell::new(request), session: Cell::new(session) }
+        let (request, session) = (Cell::new(request), Cell::new(session));
+        Self { client: client.clone(), state: Weak::new(), request, session, confirmed_locks: Cell::new(None) }
+    }
+
+    /// Whether the whole file has an exclusive lock that is newer than the claim's last confirmation. Such a lock has refreshed
+    /// the pages and its release saves them, so its stores need no claim. An older one can guard a mapping for its whole lifetime.
+    fn is_replaced_by_lock(&self) -> bool {
+        self.state.upgrade().map(|state| state.get_locks()).is_some_and(|locks| {
+            locks.get_registration() != self.confirmed_locks.get()
+                && locks.list_held_locks().iter().any(|lock| lock.is_exclusive && lock.range == LockRange::WHOLE_FILE)
+        })
     }
 
     fn get_shard(&self) -> ShardId {
@@ -74,6 +87,7 @@ impl HeldClaim {
     async fn restore_claim(self: Rc<Self>) {
         // A lock that is taken after the loss refreshes the pages.
         let is_locked = self.session.get().is_some()
+            && !self.is_replaced_by_lock()
             && self.state.upgrade().is_some_and(|state| state.get_locks().get_registration().is_some());
         match self.client.send_claim(self.request.get(), ClaimAction::Restore).await {
             Ok(session) => self.session.set(session),
@@ -85,6 +99,7 @@ impl HeldClaim {
         if let Some(state) = self.state.upgrade().filter(|state| state.pages.has_been_mapped.get())
             && self.session.get().is_none()
             && (state.editor.has_write_back() || is_locked)
+            && !self.is_replaced_by_lock()
         {
             tracing::warn!(inode = ?self.request.get().inode, "the claim on a mapped file is lost");
             state.fence_handles();
@@ -149,7 +164,7 @@ impl File {
     pub(crate) async fn check_claim(&self) -> Result<(), Error> {
         if let Some(claim) = self.claim.as_ref().filter(|claim| claim.session.get().is_none()) {
             claim.clone().restore_claim().await;
-            if claim.session.get().is_none() {
+            if claim.session.get().is_none() && !claim.is_replaced_by_lock() {
                 self.state.fence_handles();
             }
         }
@@ -232,7 +247,11 @@ impl Client {
         let (mut outdated, mut states) = (Vec::new(), Vec::new());
         for claim in self.shared.claims.shards.borrow()[&shard].values().filter_map(Weak::upgrade) {
             states.extend(requests.inodes.binary_search(&claim.request.get().inode).map(|_| claim.state.clone()));
-            outdated.extend((claim.session.get() != Some(requests.session)).then_some(claim));
+            if claim.session.get() == Some(requests.session) {
+                claim.confirmed_locks.set(claim.state.upgrade().and_then(|state| state.get_locks().get_registration()));
+            } else {
+                outdated.push(claim);
+            }
         }
         let restore_claims = join_all(outdated.into_iter().map(HeldClaim::restore_claim));
         join(restore_claims, join_all(states.iter().map(|state| self.save_mapped_pages(state)))).await;

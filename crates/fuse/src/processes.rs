@@ -192,6 +192,11 @@ impl ProcessModel for Processes {
         })
     }
 
+    fn may_have_stores(&self, edited_content: u64) -> bool {
+        let nodes = self.mount.upgrade().map(|mount| mount.file_nodes.list_mappable_nodes()).unwrap_or_default();
+        nodes.iter().any(|node| node.find_mapping_handle(Some(edited_content)).is_some())
+    }
+
     fn write_back_mappings(&self, caller: ThreadId, saved_content: Option<u64>) -> LocalBoxFuture<'_, ()> {
         Box::pin(self.write_back_nodes(caller, saved_content, None))
     }

@@ -23,6 +23,7 @@ mod message;
 mod move_log;
 mod topology;
 mod unions;
+mod vacated_names;
 
 use std::mem;
 use std::rc::Rc;

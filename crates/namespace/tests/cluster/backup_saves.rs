@@ -96,3 +96,54 @@ fn write_after_a_rename_does_not_race_the_reuse_of_the_name() {
         assert_eq!(list_names(&q, ROOT).await, ["f", "tmp"]);
     });
 }
+
+#[test]
+fn write_that_is_merged_during_a_save_keeps_a_name_whichever_site_ends_the_save() {
+    for (creator_index, split_threshold, is_linked) in [(0, 4000, false), (0, 1, true), (1, 4000, false), (2, 1, false)]
+    {
+        run_test(4, split_threshold, async |cluster, sites| {
+            let [p, q, _] = &sites;
+            let (raced, ordered) =
+                (q.create_file(ROOT, "f", "0").await.unwrap(), q.create_file(ROOT, "g", "0").await.unwrap());
+            merge_sites(cluster).await;
+            isolate_sites(&cluster.simulation);
+            q.write_file(raced, "racing").await.unwrap();
+            if is_linked {
+                p.link(raced, ROOT, "f~").await.unwrap();
+                p.remove(ROOT, "f", false).await.unwrap();
+            } else {
+                p.rename((ROOT, "f"), (ROOT, "f~")).await.unwrap();
+            }
+            p.rename((ROOT, "g"), (ROOT, "g~")).await.unwrap();
+            merge_sites(cluster).await;
+            q.write_file(ordered, "later").await.unwrap();
+            merge_sites(cluster).await;
+            cluster.simulation.sleep(Duration::from_secs(30)).await;
+            assert_eq!(list_names(q, ROOT).await, ["f~", "g~"]);
+            for name in ["f", "g"] {
+                sites[creator_index].create_file(ROOT, name, "1").await.unwrap();
+            }
+            merge_sites(cluster).await;
+            assert!(p.list_conflicts().await.iter().any(|conflict| conflict.inode == raced));
+            p.rename((ROOT, "f"), (ROOT, "f~")).await.unwrap();
+            merge_sites(cluster).await;
+            assert_eq!(list_names(q, ROOT).await, ["f.conflict-p", "f~", "g", "g~"]);
+            assert!(read_common_tree(cluster).await.values().any(|node| node.content.as_deref() == Some("racing")));
+        });
+    }
+}
+
+#[test]
+fn write_that_arrives_after_a_third_site_has_reused_the_name_keeps_a_name() {
+    run_test(5, 4000, async |cluster, [p, q, r]| {
+        let file = p.create_file(ROOT, "f", "0").await.unwrap();
+        merge_sites(cluster).await;
+        isolate_sites(&cluster.simulation);
+        q.write_file(file, "racing").await.unwrap();
+        p.rename((ROOT, "f"), (ROOT, "f~")).await.unwrap();
+        cluster.pull_operations(SiteId(2), &[SiteId(0)]).await;
+        r.create_file(ROOT, "f", "1").await.unwrap();
+        merge_sites(cluster).await;
+        assert_eq!(list_names(&q, ROOT).await, ["f", "f.conflict-p", "f~"]);
+    });
+}

@@ -12,6 +12,6 @@
 | `chown_takes_private_copy` | A racing `chown` of a file reached a copy that a user had renamed and made private. | A call on a renamed copy overrides it. |
 
 Seed 3 of `random_histories_converge_to_one_valid_tree` showed a mode that widened after `sync`. By reading, a site had withdrawn its record during
-the catch-up, while another had already merged the departure. Records are no longer withdrawn. A late new record remains an [open lead](open-leads.md).
+the catch-up, while another had already merged the departure. Records are no longer withdrawn. `sync` now [waits for a late record](bug-union-restriction-follows-sync.md).
 
 **Cost.** One more row for each unlink of a hard link. A member stays restricted if the other was widened again before it left.

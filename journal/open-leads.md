@@ -7,7 +7,6 @@ Model testers noted these from reading the code, or saw them once. Each still ha
 | Retirement | One that stopped in its first phase is not finished by the retirement of another site. |
 | Commands | `status` reports no leader if only its own machine cannot reach it |
 | Checkers | No history covers permissions, the loss of a site, or full and corrupt disks |
-| Unions | A site records the restriction of a union in the background. If that races the departure of the restricting member, the mode can change just after a `sync` |
 | Retirement | An append or a partial write through a descriptor from before it gives `EIO` (seen once). A file with a link in another directory returns with mode 600 |
 | Retirement | A file that replaced one link of a file that a survivor edited becomes empty. Deleting an incomplete conflict copy may hide a lost write |
 | Retirement | Two concurrent runs were not tried |

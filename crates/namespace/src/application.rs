@@ -1,10 +1,12 @@
 //! The store's view of the namespace, and the state that a node mirrors in memory from the rows of its replicas.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::collections::BTreeSet;
 use std::iter;
+use std::mem;
 use std::rc::{Rc, Weak};
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use futures_util::FutureExt;
@@ -34,6 +36,7 @@ use crate::{CallLatencies, NamespaceOptions};
 
 /// A longer placement stack is pruned when its record is written.
 const MAX_UNPRUNED_PLACEMENTS: usize = 8;
+const UNION_CHECK_POLL_INTERVAL: Duration = Duration::from_millis(5);
 const LOAD_PAGE: ScanLimit = ScanLimit { row_count: 4096, byte_count: 1 << 20 };
 
 pub(crate) struct NodeState {
@@ -49,8 +52,20 @@ pub(crate) struct NodeState {
     options: NamespaceOptions,
     /// Indexed by shard.
     replicas: Vec<RefCell<ReplicaState>>,
-    /// Indexed by shard. Notified when it gets an unchecked union, or this node becomes its leader.
-    union_signals: Vec<Notify>,
+    /// Indexed by shard.
+    union_checks: Vec<UnionChecks>,
+}
+
+/// The progress of the task that records the access of the unions of one shard.
+#[derive(Default)]
+pub(crate) struct UnionChecks {
+    /// Notified when the shard gets an unchecked union, or this node becomes its leader.
+    pub signal: Notify,
+    /// A pass checks the unions that were unchecked at its start.
+    pub started_pass_count: Cell<u64>,
+    pub finished_pass_count: Cell<u64>,
+    /// No check of this or an earlier leader has created a later operation.
+    pub last_timestamp: Cell<u64>,
 }
 
 #[derive(Default)]
@@ -92,7 +107,7 @@ impl NodeState {
             store: Rc::downgrade(store),
             options,
             replicas: layout.list_shards().map(|_| RefCell::default()).collect(),
-            union_signals: layout.list_shards().map(|_| Notify::new()).collect(),
+            union_checks: layout.list_shards().map(|_| UnionChecks::default()).collect(),
         }
     }
 
@@ -140,18 +155,18 @@ impl NodeState {
         let unions = &mut self.get_replica(shard).borrow_mut().unchecked_unions;
         if is_representative && shard == self.shards.get_home_shard(directory) {
             unions.insert(directory);
-            self.union_signals[shard.to_index()].notify_one();
+            self.get_union_checks(shard).signal.notify_one();
         } else {
             unions.remove(&directory);
         }
     }
 
-    pub fn take_unchecked_union(&self, shard: ShardId) -> Option<Inode> {
-        self.get_replica(shard).borrow_mut().unchecked_unions.pop_first()
+    pub fn take_unchecked_unions(&self, shard: ShardId) -> BTreeSet<Inode> {
+        mem::take(&mut self.get_replica(shard).borrow_mut().unchecked_unions)
     }
 
-    pub async fn wait_for_unchecked_unions(&self, shard: ShardId) {
-        self.union_signals[shard.to_index()].notified().await;
+    pub fn get_union_checks(&self, shard: ShardId) -> &UnionChecks {
+        &self.union_checks[shard.to_index()]
     }
 
     /// If false, each entry of `group` on `shard` is the only claim to its name. Requires a lock on the group.
@@ -359,12 +374,27 @@ impl Application for NamespaceApplication {
 
     fn create_leader_task(&self, shard: ShardId) -> LocalBoxFuture<'static, ()> {
         let store = self.state.store.upgrade().expect("the store is the caller");
-        self.state.union_signals[shard.to_index()].notify_one();
+        let checks = self.state.get_union_checks(shard);
+        checks.last_timestamp.set(store.router.clock.generate_timestamp());
+        checks.signal.notify_one();
         let release = release_displacements(self.state.clone(), store.clone(), shard);
         match shard {
             ShardId::TOPOLOGY => Box::pin(release),
             _ => Box::pin(join(release, purge_files(self.state.clone(), store, shard)).map(drop)),
         }
+    }
+
+    fn wait_for_derived_operations(&self, shard: ShardId) -> LocalBoxFuture<'static, u64> {
+        let (state, store) = (self.state.clone(), self.state.store.upgrade().expect("the store is the caller"));
+        Box::pin(async move {
+            let checks = state.get_union_checks(shard);
+            let needs_pass = !state.get_replica(shard).borrow().unchecked_unions.is_empty();
+            let pass_count = checks.started_pass_count.get() + u64::from(needs_pass);
+            while checks.finished_pass_count.get() < pass_count && store.shards.is_leading(shard) {
+                store.router.runtime.sleep(UNION_CHECK_POLL_INTERVAL).await;
+            }
+            checks.last_timestamp.get()
+        })
     }
 
     fn create_worker(&self, shard: ShardId, kind: JobKind) -> Box<dyn JobWorker> {

@@ -161,6 +161,8 @@ pub enum ProgressRequest {
     AwaitPosition(Vec<SiteId>, u64),
     /// Holds the position of each site, as last heard.
     GetBacklog(Vec<SitePosition>),
+    /// Waits until the shard has created the operations that follow from its merges so far. `last_operation` then covers those.
+    AwaitDerivedOperations,
 }
 
 #[derive(Default, Serialize, Deserialize)]

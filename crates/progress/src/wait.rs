@@ -15,6 +15,8 @@ use crate::{AuditState, ProgressRequest, SitePosition, SyncError, get_site_posit
 const POLL_INTERVAL: Duration = Duration::from_millis(25);
 const ANNOUNCEMENT_INTERVAL: Duration = Duration::from_secs(1);
 const ANNOUNCEMENT_TIMEOUT: Duration = Duration::from_secs(60);
+/// The merge of a derived operation can derive another. The limit ends the wait beside writers that keep causing new ones.
+const MAX_DERIVATION_ROUND_COUNT: usize = 8;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Requirement {
@@ -69,7 +71,6 @@ async fn wait_for_positions(
     requirement: Requirement,
 ) -> Result<(), SyncError> {
     let deadline = router.runtime.get_monotonic_time().saturating_add(timeout);
-    let get_remaining_time = || deadline.saturating_sub(router.runtime.get_monotonic_time());
     // The positions of a restored site, and those of its peers, refer to the history that it has lost.
     let check_history = |position: &SitePosition| match position
         .restored_sites
@@ -96,43 +97,84 @@ async fn wait_for_positions(
     for vector in try_join_all(origins.iter().copied().map(get_required_vector)).await? {
         required.raise_all(&vector);
     }
-    let get_reporter = |site: SiteId| {
-        origins.first().copied().filter(|_| site.to_index() >= router.layout.sites.len()).unwrap_or(site)
-    };
-    let poll_targets = async {
-        for &site in targets {
-            let reporter = get_reporter(site);
-            loop {
-                let position =
-                    get_reported_position(router, reporter, site, get_remaining_time().max(ATTEMPT_TIMEOUT)).await?;
-                // The position of a retired origin also passes the data that was lost with it.
-                if let Some(&site) = origins.iter().find(|&&origin| position.retirements.get(origin).is_some()) {
-                    return Err(SyncError::Retired { site });
-                }
-                let reached = if requirement == Requirement::Merged { position.merged } else { position.complete };
-                match required.iterate().find(|&(origin, timestamp)| origin != site && reached.get(origin) < timestamp)
-                {
-                    None if position.damaged_file_count == 0 && position.audit_state == AuditState::Current
-                        || matches!(requirement, Requirement::Merged | Requirement::Fetched) =>
-                    {
-                        break;
-                    }
-                    None if get_remaining_time().is_zero() => return Err(SyncError::Damaged { site }),
-                    Some((origin, _)) if get_remaining_time().is_zero() => {
-                        return Err(SyncError::Behind { site, origin });
-                    }
-                    _ => router.runtime.sleep(POLL_INTERVAL).await,
-                }
-            }
-        }
-        Ok(())
-    };
+    let polls = poll_targets(router, origins, targets, &required, requirement, deadline);
     let announcements = async {
         let origins = origins.iter().filter(|_| requirement != Requirement::Merged);
         join_all(origins.map(|&origin| announce_position(router, origin, targets, required.get(origin)))).await;
         pending().await
     };
-    select(pin!(poll_targets), pin!(announcements)).await.factor_first().0
+    select(pin!(polls), pin!(announcements)).await.factor_first().0?;
+    if origins.len() < 2 || requirement == Requirement::Merged {
+        return Ok(());
+    }
+    wait_for_derived_operations(router, origins, targets, required.clone(), deadline).await
+}
+
+/// Returns when each of `targets` has reached `required`.
+async fn poll_targets(
+    router: &Rc<ShardRouter>,
+    origins: &[SiteId],
+    targets: &[SiteId],
+    required: &VersionVector,
+    requirement: Requirement,
+    deadline: Duration,
+) -> Result<(), SyncError> {
+    let get_remaining_time = || deadline.saturating_sub(router.runtime.get_monotonic_time());
+    let get_reporter = |site: SiteId| {
+        origins.first().copied().filter(|_| site.to_index() >= router.layout.sites.len()).unwrap_or(site)
+    };
+    for &site in targets {
+        let reporter = get_reporter(site);
+        loop {
+            let position =
+                get_reported_position(router, reporter, site, get_remaining_time().max(ATTEMPT_TIMEOUT)).await?;
+            // The position of a retired origin also passes the data that was lost with it.
+            if let Some(&site) = origins.iter().find(|&&origin| position.retirements.get(origin).is_some()) {
+                return Err(SyncError::Retired { site });
+            }
+            let reached = if requirement == Requirement::Merged { position.merged } else { position.complete };
+            match required.iterate().find(|&(origin, timestamp)| origin != site && reached.get(origin) < timestamp) {
+                None if position.damaged_file_count == 0 && position.audit_state == AuditState::Current
+                    || matches!(requirement, Requirement::Merged | Requirement::Fetched) =>
+                {
+                    break;
+                }
+                None if get_remaining_time().is_zero() => return Err(SyncError::Damaged { site }),
+                Some((origin, _)) if get_remaining_time().is_zero() => {
+                    return Err(SyncError::Behind { site, origin });
+                }
+                _ => router.runtime.sleep(POLL_INTERVAL).await,
+            }
+        }
+    }
+    Ok(())
+}
+
+/// Waits for the operations that `origins` create in response to their merges, which can change what other sites show.
+/// `targets` have already merged `merged`.
+async fn wait_for_derived_operations(
+    router: &Rc<ShardRouter>,
+    origins: &[SiteId],
+    targets: &[SiteId],
+    mut merged: VersionVector,
+    deadline: Duration,
+) -> Result<(), SyncError> {
+    let get_remaining_time = || deadline.saturating_sub(router.runtime.get_monotonic_time());
+    let get_last_operation = |(origin, shard)| async move {
+        let (request, timeout) = (ProgressRequest::AwaitDerivedOperations, get_remaining_time().max(ATTEMPT_TIMEOUT));
+        Ok::<_, SyncError>((origin, send_request(router, origin, shard, &request, timeout).await?.last_operation))
+    };
+    for _ in 0..MAX_DERIVATION_ROUND_COUNT {
+        let shards = origins.iter().flat_map(|&origin| router.layout.list_shards().map(move |shard| (origin, shard)));
+        let mut operations = try_join_all(shards.map(get_last_operation)).await?;
+        operations.retain(|&(origin, timestamp)| timestamp > merged.get(origin));
+        if operations.is_empty() {
+            break;
+        }
+        operations.into_iter().for_each(|(origin, timestamp)| merged.raise(origin, timestamp));
+        poll_targets(router, origins, targets, &merged, Requirement::Merged, deadline).await?;
+    }
+    Ok(())
 }
 
 /// Lets `targets` fetch the versions that were current at `position` of `origin`, rather than wait for later ones.

@@ -70,6 +70,12 @@ pub trait Application {
         Box::pin(std::future::ready(()))
     }
 
+    /// Completes on the leader of `shard` once the operations that follow from its applied merges have committed, or the term
+    /// has ended. The result is an upper bound of the timestamps of all such operations of the shard.
+    fn wait_for_derived_operations(&self, _shard: ShardId) -> LocalBoxFuture<'static, u64> {
+        Box::pin(std::future::ready(0))
+    }
+
     fn create_worker(&self, shard: ShardId, kind: JobKind) -> Box<dyn JobWorker>;
 
     /// Whether a row describes only the site that holds it. An added site does not copy such a row from its peer.

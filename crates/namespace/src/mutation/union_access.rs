@@ -21,18 +21,25 @@ const RETRY_INTERVAL: Duration = Duration::from_millis(100);
 impl NamespaceService {
     /// Checks each union with the home `shard` after its members or their access have changed, while this node leads that.
     pub async fn record_union_access(self: Rc<Self>, shard: ShardId) {
-        let runtime = &self.store.router.runtime;
+        let (runtime, checks) = (&self.store.router.runtime, self.state.get_union_checks(shard));
         loop {
-            self.state.wait_for_unchecked_unions(shard).await;
+            checks.signal.notified().await;
+            if !self.store.shards.is_leading(shard) {
+                continue;
+            }
+            checks.started_pass_count.update(|count| count + 1);
+            let mut directories = self.state.take_unchecked_unions(shard);
             while self.store.shards.is_leading(shard)
-                && let Some(directory) = self.state.take_unchecked_union(shard)
+                && let Some(&directory) = directories.first()
             {
-                if self.check_union_access(shard, directory).await.is_err() {
-                    self.state.add_unchecked_union(shard, directory);
-                    runtime.sleep(RETRY_INTERVAL).await;
+                match self.check_union_access(shard, directory).await {
+                    Ok(()) => _ = directories.pop_first(),
+                    Err(_) => runtime.sleep(RETRY_INTERVAL).await,
                 }
                 runtime.yield_now().await;
             }
+            directories.into_iter().for_each(|directory| self.state.add_unchecked_union(shard, directory));
+            checks.finished_pass_count.update(|count| count + 1);
         }
     }
 
@@ -43,7 +50,10 @@ impl NamespaceService {
         let headers = Vec::from_iter(union.members.iter().map(read_header));
         for (index, &member) in union.members.iter().enumerate() {
             if plan_access(self.store.site, &headers, index, false).is_some() {
-                self.run_internal_mutation(shard, |mutation| mutation.update_union_access(shard, member)).await?;
+                let result =
+                    self.run_internal_mutation(shard, |mutation| mutation.update_union_access(shard, member)).await;
+                self.state.get_union_checks(shard).last_timestamp.set(self.store.router.clock.generate_timestamp());
+                result?;
             }
         }
         Ok(())

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use futures_util::future::join;
 use pandofs_fsck::check_cluster;
 use pandofs_protocol::{AttributeChanges, ConflictKind, Inode, Ownership};
 use pandofs_runtime_sim::Simulation;
@@ -118,6 +119,39 @@ fn member_keeps_the_last_restriction_of_one_that_has_left_its_union() {
                 if last_mode == 0o755 { 0o700 } else { last_mode }
             );
             assert_eq!(q.set_mode(own, 0o775).await.unwrap().mode, 0o775);
+        });
+    }
+}
+
+#[test]
+fn sync_waits_for_the_restriction_that_a_site_records_during_it() {
+    for split_threshold in [4000, 1] {
+        run_test(3, split_threshold, async |cluster, sites| {
+            let [p, q, r] = &sites;
+            let kept = p.make_directory_with_mode(ROOT, "d", 0o755).await.unwrap();
+            let removed = q.make_directory_with_mode(ROOT, "d", 0o755).await.unwrap();
+            q.set_mode(removed, 0o700).await.unwrap();
+            cluster.pull_operations(SiteId(2), &[SiteId(1)]).await;
+            r.remove(ROOT, "d", true).await.unwrap();
+            for (receiver, origin) in [(1, 2), (1, 0), (2, 0)] {
+                cluster.pull_operations(SiteId(receiver), &[SiteId(origin)]).await;
+            }
+            // Only `p` ever shows the union, and the others receive its record 5 s after it has merged all their calls.
+            let deliver_operations = async {
+                for origin in [1, 2] {
+                    cluster.simulation.sleep(Duration::from_secs(1)).await;
+                    cluster.pull_operations(SiteId(0), &[SiteId(origin)]).await;
+                }
+                cluster.simulation.sleep(Duration::from_secs(5)).await;
+                cluster.simulation.heal_network();
+            };
+            let check_modes = async {
+                cluster.wait_for_replication().await;
+                for (site_index, site) in sites.iter().enumerate() {
+                    assert_eq!(site.get_attributes(kept).await.unwrap().mode, 0o700, "site {site_index}");
+                }
+            };
+            join(deliver_operations, check_modes).await;
         });
     }
 }

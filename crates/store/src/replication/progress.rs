@@ -19,6 +19,9 @@ impl Replication {
         leader: &Leader,
         request: ProgressRequest,
     ) -> Result<ProgressReply, StoreError> {
+        if matches!(request, ProgressRequest::AwaitDerivedOperations) {
+            return self.report_derived_operations(leader).await;
+        }
         if !matches!(request, ProgressRequest::GetBacklog(_)) && leader.shard != ShardId::TOPOLOGY {
             return Err(StoreError::InvalidRequest);
         }
@@ -60,6 +63,15 @@ impl Replication {
             }
         });
         Ok(ProgressReply { last_operation, lag: lag.collect(), ..ProgressReply::default() })
+    }
+
+    async fn report_derived_operations(&self, leader: &Leader) -> Result<ProgressReply, StoreError> {
+        leader.wait_for_transactions(leader.list_prepared()).await?;
+        let upper_bound = self.shards.get_application().wait_for_derived_operations(leader.shard).await;
+        leader.confirm_leadership().await?;
+        leader.wait_for_transactions(leader.list_prepared()).await?;
+        let last_operation = self.shards.get_replica(leader.shard).borrow().marks.operation.min(upper_bound);
+        Ok(ProgressReply { last_operation, ..ProgressReply::default() })
     }
 
     /// The own report is empty or outdated until a new leader has polled, so what is stored replaces those parts of it.

@@ -1,14 +1,16 @@
-# A read beside another thread's `open` or `stat` can return pages of two versions (open, but narrower)
+# A read beside another thread's `open` or `stat` returned pages of two versions
 
 Listed as a limit of 0.2.0.
 
-- **Symptom.** From the limits of P3.
+- **Symptom.** A read of 128 MiB began with one version and ended with the next.
 - **Cause.** FUSE reports no end of a read that uses the page cache.
-- **Fix.** Partial. Each `read` now starts with a request, and a refresh waits until 10 ms after it, as for a read that
-  fetches pages. A reader that is slower than that, or a rebase in a commit, can still mix pages, like a read beside a write
-  on ext4.
+- **Fix.** Each `read` starts with a request. A refresh first waited until 10 ms after it, which a long or preempted read outlasts. It now also
+  waits until each such thread has slept, or has used more processor time than a copy of the file takes. `/proc/TID/status` and `schedstat` show
+  both without the right to trace, and are read only at a refresh. The thread's `syscr` would be exact, but must be read in each `read`.
+- **Limits.** A mount that has edits of the file does not wait, because the read can be waiting for their commit. Nor can it see threads of another
+  PID namespace. Those reads, and one that sends no request for 2 s, can mix pages like a read beside a write on ext4.
 - **Failed attempt.** Direct I/O for all handles, with `FUSE_DIRECT_IO_ALLOW_MMAP` of Linux 6.6. A read of 128 MiB still mixed versions, because
   it takes many requests. The flag also applies to every handle, so two mounts could map one file for writing, which
   [loses SQLite's commits](page-coherence.md).
-- **Cost.** A refresh can wait 10 ms more.
-- **Test.** `tests/cases/read_mixes_versions.py` fails with reads of 128 MiB. With reads of 1 MiB, it passed for 20 s.
+- **Cost.** A refresh waits for running reads, for up to 5 s.
+- **Test.** `tests/cases/read_mixes_versions.py`.

@@ -7,6 +7,7 @@
 
 use std::cell::{Cell, RefCell};
 use std::rc::Rc;
+use std::time::Duration;
 
 use pandofs_runtime::LocalBoxFuture;
 
@@ -26,6 +27,16 @@ impl ThreadId {
     pub const UNKNOWN: Self = Self(0);
 }
 
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum ThreadState {
+    /// `run_time` is its processor time so far.
+    Runnable { run_time: Duration },
+    /// In an uninterruptible sleep, as for a page or a lock.
+    Blocked,
+    /// Also stopped, ended or unknown.
+    Sleeping,
+}
+
 /// What a mount knows about the processes behind its calls.
 pub trait ProcessModel {
     /// Call while `thread` runs, if the other methods can be asked about it after its exit.
@@ -37,6 +48,10 @@ pub trait ProcessModel {
     /// Whether both threads are known to belong to one process.
     fn is_same_process(&self, first: ThreadId, second: ThreadId) -> bool {
         first == second
+    }
+
+    fn get_thread_state(&self, _thread: ThreadId) -> ThreadState {
+        ThreadState::Sleeping
     }
 
     /// The number of writing system calls from which `thread` has returned, if that is known.

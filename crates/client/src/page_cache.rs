@@ -148,7 +148,7 @@ impl File {
     /// Call when the cache starts a read, so that no other thread replaces its pages meanwhile.
     pub fn record_cached_read(&self) {
         self.record_access(false);
-        drop(self.state.pages.reads.start_read(self.client.get_runtime(), self.get_caller().thread));
+        self.state.pages.reads.start_call(self.client.get_runtime(), self.get_caller().thread);
     }
 
     /// Writes pages of a shared mapping. They never extend the file. After an error, each [`Self::sync`] of the writable

@@ -1,22 +1,43 @@
 //! Delays the move of a file to another version until the reads that are filling its page cache have ended.
 //!
 //! One system call can take several such reads, each after the last has returned. A version that replaced the pages in
-//! between would supply the rest of its bytes. The kernel does not report the end of the call, so a pause stands for it.
+//! between would supply the rest of its bytes. The kernel does not report the end of the call, so a pause stands for it,
+//! after which its thread must have slept, or have run for longer than a copy of the file takes.
 
-use std::cell::Cell;
+use std::cell::{Cell, RefCell};
+use std::rc::Rc;
 use std::time::Duration;
 
-use pandofs_runtime::SharedRuntime;
+use pandofs_runtime::{HashMap, SharedRuntime};
 
-use crate::ThreadId;
+use crate::file_state::FileState;
+use crate::{Client, ThreadId, ThreadState};
 
 /// The time that a thread is given to ask for its next pages.
 const PAUSE_TIME: Duration = Duration::from_millis(10);
 /// Bounds the wait for a reader that never pauses.
 const MAX_WAIT_TIME: Duration = Duration::from_secs(1);
+/// Bounds the wait for system calls that keep fetching pages.
+const MAX_CALL_WAIT_TIME: Duration = Duration::from_secs(5);
+/// A system call counts as ended this long after its last request.
+const RUNNING_CALL_TIMEOUT: Duration = Duration::from_secs(2);
+/// The same if its thread is blocked, which can be for a lock that the waiter holds.
+const BLOCKED_CALL_TIMEOUT: Duration = Duration::from_millis(250);
+/// Far more processor time than a system call takes, and than it takes for each byte.
+const CALL_RUN_TIME: Duration = Duration::from_millis(1);
+const RUN_NANOSECONDS_PER_BYTE: u64 = 10;
+const CALL_POLL_INTERVAL: Duration = Duration::from_millis(2);
+
+/// A `read` system call that may not have returned.
+struct ReadCall {
+    request_time: Duration,
+    /// The processor time of the thread at its first sample since then.
+    run_time: Option<Duration>,
+}
 
 #[derive(Default)]
 pub(crate) struct PageReads {
+    calls: RefCell<HashMap<ThreadId, ReadCall>>,
     running_count: Cell<usize>,
     /// The thread and the end of the last read.
     last: Cell<Option<(ThreadId, Duration)>>,
@@ -32,18 +53,35 @@ impl Drop for RunningRead<'_> {
         let Self(reads, runtime, thread) = *self;
         reads.running_count.update(|count| count - 1);
         reads.other_time.set(reads.find_other_time(thread));
-        reads.last.set(Some((thread, runtime.get_monotonic_time())));
+        let now = runtime.get_monotonic_time();
+        reads.last.set(Some((thread, now)));
+        reads
+            .calls
+            .borrow_mut()
+            .entry(thread)
+            .and_modify(|call| *call = ReadCall { request_time: now, run_time: None });
     }
 }
 
 impl PageReads {
+    /// Call before the reply to the first request of a system call.
+    pub fn start_call(&self, runtime: &SharedRuntime, thread: ThreadId) {
+        let (mut calls, now) = (self.calls.borrow_mut(), runtime.get_monotonic_time());
+        if calls.len() == calls.capacity() {
+            calls.retain(|_, call| now < call.request_time + RUNNING_CALL_TIMEOUT);
+        }
+        calls.insert(thread, ReadCall { request_time: now, run_time: None });
+        drop(calls);
+        drop(self.start_read(runtime, thread));
+    }
+
     pub fn start_read<'a>(&'a self, runtime: &'a SharedRuntime, thread: ThreadId) -> RunningRead<'a> {
         self.running_count.update(|count| count + 1);
         RunningRead(self, runtime, thread)
     }
 
     /// The earlier reads of `caller` are known to have ended.
-    pub async fn wait_for_pause(&self, runtime: &SharedRuntime, caller: ThreadId) {
+    async fn wait_for_pause(&self, runtime: &SharedRuntime, caller: ThreadId) {
         let deadline = runtime.get_monotonic_time() + MAX_WAIT_TIME;
         loop {
             let now = runtime.get_monotonic_time();
@@ -58,5 +96,39 @@ impl PageReads {
     /// The end of the last read of any thread but `thread`.
     pub fn find_other_time(&self, thread: ThreadId) -> Option<Duration> {
         self.last.get().filter(|(last, _)| *last != thread).map(|(_, time)| time).or(self.other_time.get())
+    }
+}
+
+impl Client {
+    /// Completes once no other thread is in a read of the pages of `state`, or the file has an edit, for which a read can wait.
+    pub(crate) async fn wait_for_page_reads(&self, state: &FileState) {
+        let (reads, runtime) = (&state.pages.reads, self.get_runtime());
+        let deadline = runtime.get_monotonic_time() + MAX_CALL_WAIT_TIME;
+        reads.wait_for_pause(runtime, self.thread).await;
+        let Some(model) = self.shared.process_model.get() else { return };
+        let max_run_time =
+            CALL_RUN_TIME + Duration::from_nanos(state.editor.get_size().saturating_mul(RUN_NANOSECONDS_PER_BYTE));
+        let is_running = |thread: &ThreadId, call: &mut ReadCall| {
+            let age = runtime.get_monotonic_time() - call.request_time;
+            *thread != self.thread
+                && age < RUNNING_CALL_TIMEOUT
+                && match model.get_thread_state(*thread) {
+                    ThreadState::Runnable { run_time } => {
+                        run_time < *call.run_time.get_or_insert(run_time) + max_run_time
+                    }
+                    ThreadState::Blocked => age < BLOCKED_CALL_TIMEOUT,
+                    ThreadState::Sleeping => age < PAUSE_TIME,
+                }
+        };
+        while !state.is_dirty()
+            && Rc::strong_count(&state.running_edits) == 1
+            && runtime.get_monotonic_time() < deadline
+        {
+            reads.calls.borrow_mut().retain(is_running);
+            if reads.calls.borrow().is_empty() {
+                return;
+            }
+            runtime.sleep(CALL_POLL_INTERVAL).await;
+        }
     }
 }

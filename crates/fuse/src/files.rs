@@ -291,7 +291,8 @@ impl Context {
             file.append_parts.record_part(&self.mount, self.thread_id, call, offset..end, may_be_full).await;
         let cached_offset = (!file.is_direct).then_some(offset);
         self.use_file(file).append_through_cache(data, remaining != Some(0), cached_offset).await?;
-        let has_further_part = remaining.is_some_and(|remaining| remaining > 0);
+        let has_further_part =
+            remaining.is_some_and(|remaining| remaining > 0) && call.is_some_and(|call| call.is_counted_write());
         if has_further_part {
             file.expect_further_part();
         }

@@ -2,7 +2,7 @@
 //!
 //! `rename(a, b)` looks up both names, and succeeds at once if they have the same inode. If another mount renames `a` to
 //! `b` between the two lookups, both calls would succeed. So the second lookup returns an alias of the node, and the kernel
-//! sends the `rename`, which fails. A mount cannot tell which system call a lookup belongs to, so the alias must be
+//! sends the `rename`, which fails. A mount cannot always tell which system call a lookup belongs to, so the alias should be
 //! harmless for all others: see [`crate::nodes`].
 
 use std::cell::{Cell, RefCell};
@@ -16,6 +16,7 @@ use crate::context::Context;
 use crate::errno::Failure;
 use crate::nodes::{FoundDirectory, Location, NodeId, get_file_alias};
 use crate::reply::DeferredValue;
+use crate::system_call::SystemCall;
 use crate::timeouts::TimedAttributes;
 
 /// A collision between two threads only hides a race.
@@ -135,11 +136,18 @@ impl Context {
         self.previous_lookup.as_ref().filter(|lookup| lookup.parent == parent && lookup.name == name)
     }
 
+    async fn may_be_in_rename(&self, parent: NodeId) -> bool {
+        match SystemCall::read(&self.mount, self.thread_id).await {
+            Some(call) => call.may_be_rename(),
+            None => !self.mount.is_unlocked(parent).await,
+        }
+    }
+
     /// Whether this lookup, which has found a file of `kind` in `parent`, must return an alias.
     async fn needs_alias(&self, parent: NodeId, kind: FileKind) -> bool {
         let Some(mut lookup) = self.mount.last_lookups.take_lookup(self.thread_id) else { return false };
-        // Working directories do not follow an alias, so only a `rename` gets one.
-        if lookup.has_moved && kind == FileKind::Directory && Box::pin(self.mount.is_unlocked(parent)).await {
+        // Neither working directories nor watches follow an alias, so only a `rename` gets one.
+        if lookup.has_moved && !Box::pin(self.may_be_in_rename(parent)).await {
             (lookup.has_moved, lookup.source) = (false, None);
         }
         // The kernel uses a FIFO or a socket without any request that could fail for an alias.

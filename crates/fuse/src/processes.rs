@@ -6,11 +6,11 @@ use std::rc::{Rc, Weak};
 use std::time::Duration;
 
 use futures_util::future::join_all;
-use pandofs_client::{Error, File, PageCache, ProcessModel, ThreadId};
+use pandofs_client::{Error, File, PageCache, ProcessModel, ThreadId, ThreadState};
 use pandofs_runtime::{HashMap, HashSet, LocalBoxFuture};
 
 use crate::context::MountState;
-use crate::credentials::list_fields;
+use crate::credentials::{list_fields, read_process_file};
 use crate::files::OpenFile;
 use crate::open_node::OpenNode;
 use crate::process_files::{MAX_READER_THREAD_COUNT, ProcessFileReader};
@@ -152,8 +152,16 @@ impl ProcessModel for Processes {
         self.get_lineage(first).zip(self.get_lineage(second)).is_some_and(|(first, second)| first[0] == second[0])
     }
 
+    fn get_thread_state(&self, ThreadId(thread): ThreadId) -> ThreadState {
+        read_thread_state(thread)
+    }
+
     fn get_write_count(&self, ThreadId(thread): ThreadId) -> LocalBoxFuture<'_, Option<u64>> {
         Box::pin(async move {
+            // A worker of io_uring counts no writes. It has finished them once it waits for work.
+            if read_process_file(&thread.to_string(), "wchan").starts_with("io_wq_worker") {
+                return None;
+            }
             let (mount, path) = (self.mount.upgrade()?, format!("/proc/{thread}/task/{thread}/io").into());
             self.counters_reader.parse_file(mount.client.get_runtime(), path, parse_write_count).await?
         })
@@ -218,6 +226,19 @@ pub(crate) fn read_lineage(thread: ThreadId) -> Option<Rc<[u32]>> {
         next = parse_field("PPid:")?;
     }
     Some(lineage.into())
+}
+
+pub(crate) fn read_thread_state(thread_id: u32) -> ThreadState {
+    let thread = thread_id.to_string();
+    match list_fields(&read_process_file(&thread, "status"), "State:").next() {
+        Some("R") => {
+            let nanoseconds =
+                read_process_file(&thread, "schedstat").split(' ').next().and_then(|field| field.parse().ok());
+            ThreadState::Runnable { run_time: Duration::from_nanos(nanoseconds.unwrap_or(0)) }
+        }
+        Some("D") => ThreadState::Blocked,
+        _ => ThreadState::Sleeping,
+    }
 }
 
 /// `threads`, and the processes that descend from theirs.

@@ -5,6 +5,7 @@ use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::time::Duration;
 
+use bytes::Buf;
 use fuser::OpenFlags;
 use pandofs_client::{AccessMask, FileKind};
 
@@ -17,6 +18,12 @@ pub(crate) const SYSTEM_CALL_TIMEOUT: Duration = Duration::from_secs(1);
 const POLL_INTERVAL: Duration = Duration::from_millis(1);
 /// So few buffers fill no request unless they are long.
 const FEW_BUFFER_COUNT: u64 = 64;
+/// The requests of a longer `io_submit` are not read.
+const MAX_SUBMITTED_COUNT: u64 = 64;
+/// The size of `iocb`, and two of its opcodes.
+const IOCB_BYTES: usize = 64;
+const IOCB_CMD_PWRITE: u16 = 1;
+const IOCB_CMD_PWRITEV: u16 = 8;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) struct SystemCall {
@@ -56,6 +63,21 @@ impl SystemCall {
     pub fn get_append_flag(&self) -> Option<bool> {
         let flags = if self.number == libc::SYS_pwritev2 { self.arguments[5] as libc::c_int } else { 0 };
         (flags & (libc::RWF_APPEND | libc::RWF_NOAPPEND) != 0).then_some(flags & libc::RWF_APPEND != 0)
+    }
+
+    /// `/proc` does not tell whether the number is that of a 32-bit program.
+    pub fn may_be_rename(&self) -> bool {
+        match self.number {
+            #[cfg(target_arch = "x86_64")]
+            libc::SYS_rename | libc::SYS_renameat | libc::SYS_renameat2 => true,
+            // The same calls on i386.
+            number => !cfg!(target_arch = "x86_64") || [38, 302, 353].contains(&number),
+        }
+    }
+
+    /// Whether the [write count](pandofs_client::ProcessModel::get_write_count) of the thread shows the end of the call.
+    pub fn is_counted_write(&self) -> bool {
+        self.is_plain_write() || self.is_vectored_write()
     }
 
     pub fn is_chown(&self) -> bool {
@@ -106,15 +128,41 @@ impl SystemCall {
     /// The number of bytes that the call writes.
     async fn read_length(&self, mount: &MountState, thread_id: u32) -> Option<u64> {
         let [_, address, count, ..] = self.arguments;
-        if !self.is_vectored_write() {
-            return self.is_plain_write().then_some(count);
+        match self.number {
+            libc::SYS_io_submit => read_submitted_length(mount, thread_id, count, address).await,
+            _ if self.is_vectored_write() => read_vectored_length(mount, thread_id, address, count).await,
+            _ => self.is_plain_write().then_some(count),
         }
-        let length = count.min(libc::UIO_MAXIOV as u64) as usize * size_of::<libc::iovec>();
-        let bytes = read_memory(mount, thread_id, address, length).await?;
-        // Each vector is an address and a length.
-        let mut lengths = bytes.as_chunks().0.iter().skip(1).step_by(2).map(|&word| usize::from_ne_bytes(word) as u64);
-        lengths.try_fold(0, u64::checked_add)
     }
+}
+
+async fn read_vectored_length(mount: &MountState, thread_id: u32, address: u64, count: u64) -> Option<u64> {
+    let length = count.min(libc::UIO_MAXIOV as u64) as usize * size_of::<libc::iovec>();
+    let bytes = read_memory(mount, thread_id, address, length).await?;
+    // Each vector is an address and a length.
+    let mut lengths = bytes.as_chunks().0.iter().skip(1).step_by(2).map(|&word| usize::from_ne_bytes(word) as u64);
+    lengths.try_fold(0, u64::checked_add)
+}
+
+/// The total length of the writes among the `request_count` requests of an `io_submit`, if they have one descriptor.
+async fn read_submitted_length(mount: &MountState, thread_id: u32, address: u64, request_count: u64) -> Option<u64> {
+    let length = (request_count <= MAX_SUBMITTED_COUNT).then(|| request_count as usize * size_of::<u64>())?;
+    let (mut total_length, mut first_descriptor) = (0_u64, None);
+    for &pointer in read_memory(mount, thread_id, address, length).await?.as_chunks().0 {
+        let request = read_memory(mount, thread_id, u64::from_ne_bytes(pointer), IOCB_BYTES).await?;
+        // After `aio_data`, `aio_key` and `aio_rw_flags`.
+        let mut fields = &request[16..];
+        let (opcode, _priority, descriptor) = (fields.get_u16_ne(), fields.get_i16_ne(), fields.get_u32_ne());
+        let (buffer, count) = (fields.get_u64_ne(), fields.get_u64_ne());
+        let length = match opcode {
+            IOCB_CMD_PWRITE => count,
+            IOCB_CMD_PWRITEV => read_vectored_length(mount, thread_id, buffer, count).await?,
+            _ => continue,
+        };
+        total_length =
+            total_length.checked_add(length).filter(|_| *first_descriptor.get_or_insert(descriptor) == descriptor)?;
+    }
+    Some(total_length)
 }
 
 async fn read_memory(mount: &MountState, thread_id: u32, address: u64, length: usize) -> Option<Vec<u8>> {

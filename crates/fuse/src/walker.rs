@@ -12,8 +12,9 @@ use bytes::Bytes;
 use nix::fcntl::{OFlag, open, openat};
 use nix::sched::{CloneFlags, unshare};
 use nix::sys::stat::Mode;
+use pandofs_client::ThreadState;
 
-use crate::credentials::{list_fields, read_process_file};
+use crate::processes::read_thread_state;
 
 const DIRECTORY_FLAGS: OFlag = OFlag::O_PATH.union(OFlag::O_DIRECTORY).union(OFlag::O_CLOEXEC);
 
@@ -46,7 +47,7 @@ impl Walker {
 
     /// Whether it is in an uninterruptible sleep, as for the lock of a directory.
     pub fn is_blocked(&self) -> bool {
-        list_fields(&read_process_file(&self.thread_id.to_string(), "status"), "State:").next() == Some("D")
+        read_thread_state(self.thread_id) == ThreadState::Blocked
     }
 }
 

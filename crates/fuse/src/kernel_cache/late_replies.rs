@@ -8,14 +8,14 @@ use std::cell::{Cell, RefCell};
 use std::rc::{Rc, Weak};
 use std::time::Duration;
 
-use pandofs_client::{LeaseKey, get_access_key, get_inode_key, get_name_key, get_owner_key};
+use pandofs_client::{LeaseKey, ThreadState, get_access_key, get_inode_key, get_name_key, get_owner_key};
 use pandofs_runtime::HashMap;
 use smallvec::SmallVec;
 use tokio::sync::oneshot;
 
 use super::grants::{Dentry, Subject};
 use super::{KernelCache, MAX_TIMEOUT, TIMEOUT_MARGIN};
-use crate::credentials::{list_fields, read_process_file};
+use crate::processes::read_thread_state;
 
 /// A thread is sampled twice within [`TIMEOUT_MARGIN`] of its reply.
 const POLL_INTERVAL: Duration = Duration::from_millis(10);
@@ -145,13 +145,6 @@ impl KernelCache {
 
 /// The processor time of a runnable thread. A reply makes its thread runnable, so any other has run since.
 fn read_run_time(thread_id: u32) -> Option<Duration> {
-    let thread = thread_id.to_string();
-    list_fields(&read_process_file(&thread, "status"), "State:").next().filter(|&state| state == "R")?;
-    read_process_file(&thread, "schedstat")
-        .split(' ')
-        .next()?
-        .parse()
-        .ok()
-        .filter(|&time| time > 0)
-        .map(Duration::from_nanos)
+    let ThreadState::Runnable { run_time } = read_thread_state(thread_id) else { return None };
+    (!run_time.is_zero()).then_some(run_time)
 }

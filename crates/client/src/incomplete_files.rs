@@ -46,6 +46,10 @@ impl IncompleteFile {
         join_path(&self.ancestors[start..], &self.name)
     }
 
+    pub(crate) fn list_locations(&self) -> Vec<Location> {
+        [&[Location::new(self.parent, self.name.clone())], &self.other_links[..]].concat()
+    }
+
     pub(crate) fn list_own_inodes(&self) -> impl Iterator<Item = Inode> {
         self.sources.iter().copied().chain([self.inode])
     }
@@ -129,7 +133,7 @@ impl Client {
     async fn list_links(&self, file: &IncompleteFile, paths: &SubtreePaths) -> Result<Vec<IncompleteFile>, Error> {
         let (mut links, mut locations) = (Vec::new(), Vec::new());
         let template = IncompleteFile { other_links: Vec::new(), ..file.clone() };
-        for claimed in [&Location::new(file.parent, file.name.clone())].into_iter().chain(&file.other_links) {
+        for claimed in &file.list_locations() {
             if let Some(ancestors) = paths.get_path(claimed.parent).cloned() {
                 let (parent, name) = (claimed.parent, self.find_visible_name(file.inode, claimed, &locations).await?);
                 locations.push(Location::new(parent, name.clone()));
@@ -156,7 +160,8 @@ impl Client {
         while let Some(cursor) = next_cursor.filter(|&cursor| cursor < hash.get_group_end())
             && let Some(page) = ignore_inaccessible(self.fetch_page(*parent, cursor, None, false).await)?
         {
-            let mut names = page.entries.into_iter().filter(|entry| entry.inode == inode).map(|entry| entry.name);
+            let group = page.entries.into_iter().take_while(|entry| entry.hash < hash.get_group_end());
+            let mut names = group.filter(|entry| entry.inode == inode).map(|entry| entry.name);
             if let Some(name) = names.find(|name| !excluded.contains(&Location::new(*parent, name.clone()))) {
                 return Ok(name);
             }

@@ -75,16 +75,13 @@ impl Client {
         }
         candidates.retain(|each| !restored_occupants.contains(&(each.inode, each.version.timestamp)));
 
-        let departures =
-            candidates.iter().filter(|each| !each.precedes_loss).flat_map(|each| history.list_departures(each.inode));
-        let names = BTreeSet::from_iter(departures.map(|departure| departure.location.name.clone()));
-        let mut name_history = History::default();
-        name_history.load_names(site_clients, &Vec::from_iter(names)).await?;
+        let inodes = candidates.iter().filter(|each| !each.precedes_loss).map(|each| each.inode);
+        let successors = self.load_successor_history(inodes, &history, site_clients).await?;
         let paths = stream::iter(&candidates).map(async |candidate| {
             let restored = restored.get(&candidate.inode);
             let is_needed = candidate.precedes_loss
                 || restored.is_none()
-                    && self.has_smaller_successor(candidate.inode, candidate.version, &history, &name_history).await?;
+                    && self.has_smaller_successor(candidate.inode, candidate.version, &history, &successors).await?;
             if is_needed { self.find_former_path(candidate, restored, &history).await } else { Ok(None) }
         });
         let paths: Vec<_> = paths.buffered(FILE_CONCURRENCY).try_collect().await?;

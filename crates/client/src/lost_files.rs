@@ -207,16 +207,22 @@ impl Client {
                 replacement = Some(self.create_replacement(file, &complete.version, changes).await?);
             }
         }
-        let handle_path = (is_open && replacement.is_some()).then(|| join_path(&file.ancestors, &file.get_lost_name()));
+        let (mut handle_path, lost) = (None, file.get_lost_link());
+        if is_open && replacement.is_some() {
+            handle_path = Some(join_path(&self.get_path(lost.parent).await?, &lost.name));
+        }
         let location = self.locate_file(inode).await?;
         let name = self.find_visible_name(inode, &Location::new(location.parent, location.name), &[]).await?;
         let path = join_path(&self.get_path(location.parent).await?, &name);
         let fallback = fallback.content.map(|complete| (complete.manifest.get_size(), complete.version.mtime));
         report(LostFile { path, lost_size, fallback, alternative_paths, handle_path });
-        let Some(replacement) = replacement else {
+        let Some((replacement, replacement_name)) = replacement else {
             return self.overwrite_version(inode, base, content).await.map(drop);
         };
-        self.transfer_links(file, replacement).await?;
+        if let Err(error) = self.transfer_links(file, &current, replacement).await {
+            self.cancel_transfer(file, &current, &replacement_name).await?;
+            return Err(error);
+        }
         self.finish_replacement(file, is_open).await
     }
 

@@ -10,25 +10,32 @@ use crate::displacements::ignore_inaccessible;
 use crate::error::expect_reply;
 use crate::incomplete_files::IncompleteFile;
 use crate::lost_files::append_suffix;
-use crate::{AttributeChanges, Client, Error, FileKind, Inode, NamespaceError};
+use crate::{AttributeChanges, Attributes, Client, Error, FileKind, Inode, NamespaceError};
 
 const LEASE_POLL_INTERVAL: Duration = Duration::from_millis(500);
 
 impl IncompleteFile {
-    /// The name in `parent` that this inode has after [`Client::transfer_links`].
-    pub(crate) fn get_lost_name(&self) -> Vec<u8> {
-        self.derive_name("lost")
+    /// The only link of this inode after [`Client::transfer_links`]. The temporary names of a transfer are beside it, and
+    /// stay there if a user moves the file before the transfer has ended.
+    pub(crate) fn get_lost_link(&self) -> Location {
+        let suffix = self.get_lost_suffix();
+        let existing = self.list_locations().into_iter().find(|link| link.name.ends_with(suffix.as_bytes()));
+        existing.unwrap_or_else(|| Location::new(self.parent, append_suffix(&self.name, &suffix)))
     }
 
-    /// The temporary names in `parent` for replacements.
+    fn get_lost_suffix(&self) -> String {
+        format!(".lost-{}", self.inode)
+    }
+
+    /// The temporary names for replacements.
     fn list_replacement_names(&self) -> impl Iterator<Item = Vec<u8>> {
         (1u32..).map(|serial| self.derive_name(&format!("restored-{serial}")))
     }
 
     /// It is the same after an interrupted transfer.
     fn derive_name(&self, label: &str) -> Vec<u8> {
-        let name = self.name.strip_suffix(format!(".lost-{}", self.inode).as_bytes()).unwrap_or(&self.name);
-        append_suffix(name, &format!(".{label}-{}", self.inode))
+        let name = self.get_lost_link().name;
+        append_suffix(&name[..name.len() - self.get_lost_suffix().len()], &format!(".{label}-{}", self.inode))
     }
 }
 
@@ -43,32 +50,37 @@ impl Client {
         }
     }
 
-    /// Reuses that of an interrupted run, unless a user has changed it.
+    /// Returns its inode and name. Reuses that of an interrupted run, unless a user has changed it.
     pub(crate) async fn create_replacement(
         &self,
         file: &IncompleteFile,
         version: &DisplacedVersion,
         ownership: AttributeChanges,
-    ) -> Result<Inode, Error> {
-        Ok(self.save_copy(file.parent, file.list_replacement_names(), version, ownership).await?.0)
+    ) -> Result<(Inode, Vec<u8>), Error> {
+        self.save_copy(file.get_lost_link().parent, file.list_replacement_names(), version, ownership).await
     }
 
-    /// Gives `replacement` the extended attributes and the names of `file`. After a failure, the next call continues.
-    pub(crate) async fn transfer_links(&self, file: &IncompleteFile, replacement: Inode) -> Result<(), Error> {
-        let IncompleteFile { inode, parent, .. } = *file;
-        for name in self.list_xattrs(inode).await? {
-            let value = self.get_xattr(inode, &name).await?;
-            self.set_xattr(replacement, &name, value, XattrMode::CreateOrReplace).await?;
-        }
-        let (lost, temporary_name) =
-            (Location::new(parent, file.get_lost_name()), file.derive_name(&format!("link-{replacement}")));
+    /// Gives `replacement` the extended attributes and the names of `file`, as long as that has the version, owner, group and
+    /// mode of `expected`. After a failure, the next call continues.
+    pub(crate) async fn transfer_links(
+        &self,
+        file: &IncompleteFile,
+        expected: &Attributes,
+        replacement: Inode,
+    ) -> Result<(), Error> {
+        let (inode, lost) = (file.inode, file.get_lost_link());
+        let (parent, temporary_name) = (lost.parent, file.derive_name(&format!("link-{replacement}")));
         self.ensure_link(inode, parent, &lost.name).await?;
-        let first_link = Location::new(parent, file.name.clone());
-        for link in [&first_link].into_iter().chain(&file.other_links).filter(|&link| *link != lost) {
+        for link in file.list_locations().iter().filter(|&link| *link != lost) {
+            let current = self.lookup(parent, &lost.name).await?;
+            if is_changed(&current, expected) {
+                return Err(NamespaceError::FileChanged.into());
+            }
+            self.copy_xattrs(inode, replacement).await?;
             let name = self.find_visible_name(inode, link, &[]).await?;
             self.ensure_link(replacement, parent, &temporary_name).await?;
             let rename = Rename::new((parent, &temporary_name), (link.parent, &name));
-            if let Err(error) = self.rename_entry(Rename { expected_target: Some(inode), ..rename }).await {
+            if let Err(error) = self.rename_entry(Rename { unchanged_target: Some(current.into()), ..rename }).await {
                 self.remove_file(parent, &temporary_name).await?;
                 return Err(error);
             }
@@ -79,19 +91,53 @@ impl Client {
         Ok(())
     }
 
+    /// Removes the temporary names of a failed transfer if a user has changed `file`, which may then need no replacement.
+    pub(crate) async fn cancel_transfer(
+        &self,
+        file: &IncompleteFile,
+        expected: &Attributes,
+        replacement_name: &[u8],
+    ) -> Result<(), Error> {
+        let lost = file.get_lost_link();
+        let Some(current) = ignore_inaccessible(self.lookup(lost.parent, &lost.name).await)? else { return Ok(()) };
+        if current.inode != file.inode || !is_changed(&current, expected) {
+            return Ok(());
+        }
+        let copy = self.lookup(lost.parent, replacement_name).await?;
+        if copy.link_count == 1 {
+            self.remove_unchanged_file(lost.parent, replacement_name, copy.into()).await?;
+            if current.link_count > 1 {
+                self.remove_unchanged_file(lost.parent, &lost.name, current.into()).await?;
+            }
+        }
+        Ok(())
+    }
+
+    async fn copy_xattrs(&self, source: Inode, target: Inode) -> Result<(), Error> {
+        let names = self.list_xattrs(source).await?;
+        for name in self.list_xattrs(target).await?.iter().filter(|name| !names.contains(name)) {
+            self.remove_xattr(target, name).await?;
+        }
+        for name in names {
+            self.set_xattr(target, &name, self.get_xattr(source, &name).await?, XattrMode::CreateOrReplace).await?;
+        }
+        Ok(())
+    }
+
     /// Whether an interrupted run has replaced `file`, which has one link.
     pub(crate) async fn has_transferred_links(&self, file: &IncompleteFile) -> Result<bool, Error> {
-        Ok(file.name == file.get_lost_name() && !self.list_linked_replacements(file).await?.is_empty())
+        Ok(file.name == file.get_lost_link().name && !self.list_linked_replacements(file).await?.is_empty())
     }
 
     /// Empties `file`, and removes the names that are no longer needed. `was_open` has been reported.
     pub(crate) async fn finish_replacement(&self, file: &IncompleteFile, was_open: bool) -> Result<(), Error> {
+        let lost = file.get_lost_link();
         for name in self.list_linked_replacements(file).await?.iter().rev() {
-            self.remove_file(file.parent, name).await?;
+            self.remove_file(lost.parent, name).await?;
         }
         match self.overwrite_version(file.inode, file.version, NewContent::EMPTY).await? {
             CommitOutcome::Committed(emptied) if !was_open && !self.has_open_handles(file.inode).await? => {
-                self.remove_unchanged_file(file.parent, &file.get_lost_name(), emptied.into()).await
+                self.remove_unchanged_file(lost.parent, &lost.name, emptied.into()).await
             }
             _ => Ok(()),
         }
@@ -99,9 +145,9 @@ impl Client {
 
     /// The temporary names of the replacements of `file` that have another name.
     async fn list_linked_replacements(&self, file: &IncompleteFile) -> Result<Vec<Vec<u8>>, Error> {
-        let mut names = Vec::new();
+        let (mut names, parent) = (Vec::new(), file.get_lost_link().parent);
         for name in file.list_replacement_names() {
-            let Some(attributes) = ignore_inaccessible(self.lookup(file.parent, &name).await)? else { break };
+            let Some(attributes) = ignore_inaccessible(self.lookup(parent, &name).await)? else { break };
             names.extend((attributes.kind == FileKind::Regular && attributes.link_count > 1).then_some(name));
         }
         Ok(names)
@@ -113,4 +159,10 @@ impl Client {
         }
         Ok(())
     }
+}
+
+/// Unlike a [`pandofs_protocol::ChangeToken`], it disregards links, which a transfer changes itself.
+fn is_changed(current: &Attributes, expected: &Attributes) -> bool {
+    let get_state = |each: &Attributes| (each.inode, each.version, each.uid, each.gid, each.mode);
+    get_state(current) != get_state(expected)
 }

@@ -135,6 +135,7 @@ impl Context {
             target_name: target.1.clone(),
             no_replace: flags.contains(RenameFlags::RENAME_NOREPLACE),
             expected_target: self.find_resolved_directory(&target),
+            unchanged_target: None,
         };
         let replaced_nodes = self.list_removed_nodes(&target);
         self.check_resolution(&target, self.client.rename_entry(rename).await)?;

@@ -220,6 +220,8 @@ pub struct Rename {
     pub no_replace: bool,
     /// If set, the call fails with [`Error::StaleInode`](crate::Error::StaleInode) unless the target name has this inode.
     pub expected_target: Option<Inode>,
+    /// If set, the call fails with [`Error::FileChanged`](crate::Error::FileChanged) unless the target name has a file with this token.
+    pub unchanged_target: Option<ChangeToken>,
 }
 
 impl Rename {
@@ -232,6 +234,7 @@ impl Rename {
             target_name: Bytes::copy_from_slice(target.1),
             no_replace: false,
             expected_target: None,
+            unchanged_target: None,
         }
     }
 }

@@ -49,6 +49,7 @@ fn measure_slowest_call(seed: u64, fail_node: fn(&SimulatedCluster, NodeId)) -> 
                             target_name: name.into(),
                             no_replace: false,
                             expected_target: None,
+                            unchanged_target: None,
                         })
                         .await
                         .unwrap(),

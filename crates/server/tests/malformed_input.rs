@@ -86,7 +86,15 @@ fn create_client(cluster: &SimulatedCluster) -> Client {
 
 fn describe_rename(source_parent: Inode, source: &'static str, target_parent: Inode, target: &'static str) -> Rename {
     let (source_name, target_name) = (source.into(), target.into());
-    Rename { source_parent, source_name, target_parent, target_name, no_replace: false, expected_target: None }
+    Rename {
+        source_parent,
+        source_name,
+        target_parent,
+        target_name,
+        no_replace: false,
+        expected_target: None,
+        unchanged_target: None,
+    }
 }
 
 async fn run_workload(client: &Client) -> Result<(), pandofs_client::Error> {

@@ -52,10 +52,7 @@ impl Writer<'_> {
             (Some((parent, name)), 90..93) => return client.remove_directory(parent, name.as_bytes()).await.unwrap(),
             (Some((source_parent, source_name)), _) => {
                 let target_parent = if matches!(percentile, 66..78) { source_parent } else { parent };
-                let (source_name, target_name) = (source_name.into(), name.clone().into());
-                let (no_replace, expected_target) = (false, None);
-                let rename =
-                    Rename { source_parent, source_name, target_parent, target_name, no_replace, expected_target };
+                let rename = Rename::new((source_parent, source_name.as_bytes()), (target_parent, name.as_bytes()));
                 client.rename_entry(rename).await.unwrap();
                 return objects.push((target_parent, name));
             }

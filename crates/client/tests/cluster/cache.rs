@@ -80,6 +80,7 @@ async fn make_random_call(client: &Client, directories: &[Inode]) -> Result<(), 
                     target_name,
                     no_replace,
                     expected_target: None,
+                    unchanged_target: None,
                 })
                 .await
         }

@@ -369,6 +369,49 @@ fn an_alternative_version_is_saved_although_other_files_have_its_name() {
     });
 }
 
+/// The change starts at each step of the transfer of the file's name to a new inode, and after it.
+#[test]
+fn a_change_that_races_the_replacement_of_a_lost_file_is_kept() {
+    for (change, step) in ["mv", "chmod", "save"].into_iter().flat_map(|change| (0..12).map(move |step| (change, step)))
+    {
+        run_test(7, async |fixture| {
+            let [user, writer] = [AUSTIN, MUNICH].map(|site| fixture.create_client(site));
+            let set_mode = async |client: &Client, path: &[u8], mode| {
+                let changes = AttributeChanges { mode: Some(mode), ..AttributeChanges::default() };
+                client.set_attributes(client.resolve_path(path).await.unwrap(), changes).await.unwrap();
+            };
+            let directory = writer.create_directories(b"d", 0o755).await.unwrap();
+            writer.write_file(b"f", &generate_content("old")).await.unwrap();
+            set_mode(&writer, b"f", 0o640).await;
+            fixture.cluster.wait_for_replication().await;
+            fixture.cluster.simulation.drop_wan_file_data();
+            run_script(&fixture, &writer, "", "write tmp; mv tmp f; sleep 5").await;
+
+            let change_file = async {
+                while list_names(&user, Inode::ROOT).await.len() == 2 {}
+                for _ in 0..step {
+                    user.create_directories(format!("d/{step}").as_bytes(), 0o755).await.unwrap();
+                    user.remove_directory(directory, step.to_string().as_bytes()).await.unwrap();
+                }
+                match change {
+                    "mv" => rename_path(&user, "f", "d/f").await,
+                    "chmod" => set_mode(&user, b"f", 0o600).await,
+                    _ => user.write_file(b"f", b"saved").await.unwrap(),
+                }
+            };
+            futures_util::future::join(retire_munich(&fixture), change_file).await;
+
+            let path: &[u8] = if change == "mv" { b"d/f" } else { b"f" };
+            let attributes = user.get_attributes(user.resolve_path(path).await.unwrap()).await.unwrap();
+            let expected = if change == "save" { Bytes::from("saved") } else { generate_content("old") };
+            assert!(user.read_file(path).await.unwrap() == expected, "{change} {step}");
+            assert!(change != "chmod" || attributes.mode == 0o600, "{change} {step}");
+            let names = [list_names(&user, Inode::ROOT).await, list_names(&user, directory).await].concat();
+            assert_eq!(names.len(), 2, "{change} {step}: {names:?}");
+        });
+    }
+}
+
 #[test]
 fn old_content_is_not_revealed_to_the_owner_of_its_replacement() {
     run_test(6, async |fixture| {

@@ -64,6 +64,7 @@ fn the_second_of_two_crossing_moves_at_one_site_fails() {
             target_name: name.into(),
             no_replace: false,
             expected_target: None,
+            unchanged_target: None,
         };
         let (a_into_b, b_into_a) = (prepare_move("a", "b").await, prepare_move("b", "a").await);
         let results = join(sites.get_client(P).rename_entry(a_into_b), second.rename_entry(b_into_a)).await;

@@ -31,6 +31,7 @@ async fn make_all_calls(client: &Client, directory: Inode, file: Inode) -> Vec<R
         target_name: "moved".into(),
         no_replace: false,
         expected_target: None,
+        unchanged_target: None,
     };
     vec![
         client.open_file(file, OpenOptions::READ).await.map(drop),

@@ -62,8 +62,15 @@ async fn assert_calls_succeed(client: &Client, handle: Inode) {
     for (source_parent, target_parent) in [(child, handle), (handle, handle), (handle, child)] {
         let name = Bytes::from_static(b"own");
         let (source_name, target_name) = (name.clone(), name);
-        let rename =
-            Rename { source_parent, source_name, target_parent, target_name, no_replace: false, expected_target: None };
+        let rename = Rename {
+            source_parent,
+            source_name,
+            target_parent,
+            target_name,
+            no_replace: false,
+            expected_target: None,
+            unchanged_target: None,
+        };
         client.rename_entry(rename).await.unwrap();
     }
     for directory in [handle, current] {

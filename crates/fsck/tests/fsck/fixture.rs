@@ -36,8 +36,15 @@ pub async fn rename_path(client: &Client, source: &str, target: &str) -> Result<
     let (source_parent, source_name) = client.resolve_parent(source.as_bytes()).await?;
     let (target_parent, target_name) = client.resolve_parent(target.as_bytes()).await?;
     let [source_name, target_name] = [source_name, target_name].map(Bytes::copy_from_slice);
-    let rename =
-        Rename { source_parent, source_name, target_parent, target_name, no_replace: false, expected_target: None };
+    let rename = Rename {
+        source_parent,
+        source_name,
+        target_parent,
+        target_name,
+        no_replace: false,
+        expected_target: None,
+        unchanged_target: None,
+    };
     client.rename_entry(rename).await
 }
 

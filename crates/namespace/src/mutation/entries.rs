@@ -124,11 +124,17 @@ impl Mutation<'_, '_> {
         location: Location,
         expected: ChangeToken,
     ) -> CallResult<RemovedLink> {
-        let inode = self.look_up_slot(&location)?.get_claim().ok_or(Error::NotFound)?.inode;
+        let slot = self.look_up_slot(&location)?;
+        self.check_unchanged(&slot, expected)?;
+        self.remove_entry(location, false)
+    }
+
+    fn check_unchanged(&mut self, slot: &Slot, expected: ChangeToken) -> CallResult<()> {
+        let inode = slot.get_claim().ok_or(Error::NotFound)?.inode;
         if is_directory_inode(inode) || ChangeToken::from(self.lock_file(inode)?.get_attributes()) != expected {
             return Err(Error::FileChanged.into());
         }
-        self.remove_entry(location, false)
+        Ok(())
     }
 
     pub(super) fn rename_entry(&mut self, rename: &Rename) -> CallResult<Option<RemovedLink>> {
@@ -146,6 +152,9 @@ impl Mutation<'_, '_> {
         let moved_ownership = self.lock_ownership(moved);
         let (target_slot, moved_ownership) = (target_slot?, moved_ownership?);
         self.check_inode(&target_slot, rename.expected_target)?;
+        if let Some(expected) = rename.unchanged_target {
+            self.check_unchanged(&target_slot, expected)?;
+        }
         let replaced = target_slot.get_claim();
         match replaced {
             Some(_) if rename.no_replace => return Err(Error::AlreadyExists.into()),

@@ -64,6 +64,7 @@ pub fn create_rename(source: (Inode, &str), target: (Inode, &str)) -> Rename {
         target_name: to_bytes(target.1),
         no_replace: false,
         expected_target: None,
+        unchanged_target: None,
     }
 }
 

@@ -189,6 +189,7 @@ impl Contention {
                     target_name: name,
                     no_replace: random.generate_bool(10),
                     expected_target: None,
+                    unchanged_target: None,
                 };
                 client.rename_entry(rename).await?;
             }

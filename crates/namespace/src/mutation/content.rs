@@ -1,6 +1,7 @@
 //! Calls that give a file content: its creation, and the commit of a new version.
 
 use std::ops::ControlFlow;
+use std::time::Duration;
 
 use bytes::Bytes;
 use pandofs_chunks::{ChunkEpochs, Manifest};
@@ -24,6 +25,9 @@ use crate::lineage::Lineage;
 use crate::permissions::{User, resolve_time};
 use crate::revival::Handle;
 use crate::truncation::TruncationMark;
+
+/// A file that has had its name for longer can have been renamed by another site, which keeps it.
+const MAX_ANONYMOUS_NAME_TIME: Duration = Duration::from_millis(100);
 
 /// A commit that can take effect.
 pub(super) struct CheckedCommit {
@@ -133,12 +137,14 @@ impl Mutation<'_, '_> {
         })
     }
 
-    /// Whether the deleted `file` has never had content, and no other client can have it open. Its tombstone would keep the
-    /// data of a temporary file for as long as any site is cut off.
+    /// Whether the deleted `file` has lost its name at once, has never had content, and no other client can have it open. Its
+    /// tombstone would keep the data of a temporary file for as long as any site is cut off.
     fn is_anonymous(&self, file: &File) -> bool {
         let (version, home) = (file.get_version(), self.state.shards.get_home_shard(file.inode));
+        let unlink_deadline = version.timestamp.time.saturating_add(MAX_ANONYMOUS_NAME_TIME.as_nanos() as u64);
         version.content.size == 0
             && version.copy_inode.is_none()
+            && file.record.tombstones.iter().any(|each| each.removed_at.time < unlink_deadline)
             && !self.state.leases.borrow().is_shared(file.inode)
             && !can_lack_lease(&self.service.store, home, version.timestamp.time)
     }

@@ -102,7 +102,7 @@ impl File {
             self.set_thread(thread);
         }
         self.apply_edit(async || {
-            state.editor.retain_unedited_base().await?;
+            client.wait_for_data(state.editor.retain_unedited_base()).await?;
             state.editor.wait_for_capacity().await?;
             if !is_continuation {
                 state.appends.pauses.closed().await;

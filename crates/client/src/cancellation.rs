@@ -3,12 +3,14 @@
 //! A call cannot be dropped for that, because it can be in the middle of a commit of other edits. So it runs on, and fails
 //! where its own first effect would start.
 
-use std::cell::Cell;
 use std::future::poll_fn;
 use std::pin::pin;
 use std::rc::Rc;
 
-use crate::{Client, Error, File};
+use futures_util::future::{Either, select};
+use tokio::sync::watch;
+
+use crate::{ChunkError, Client, Error, File};
 
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
 enum State {
@@ -19,7 +21,7 @@ enum State {
 }
 
 #[derive(Clone, Default)]
-pub struct Cancellation(Rc<Cell<State>>);
+pub struct Cancellation(Rc<watch::Sender<State>>);
 
 impl Cancellation {
     /// Returns `false`, and cancels nothing, if an effect has started.
@@ -28,8 +30,10 @@ impl Cancellation {
     }
 
     fn enter_state(&self, state: State) -> bool {
-        self.0.update(|current| if current == State::Pending { state } else { current });
-        self.0.get() == state
+        if *self.0.borrow() == State::Pending {
+            self.0.send_replace(state);
+        }
+        *self.0.borrow() == state
     }
 }
 
@@ -44,6 +48,15 @@ impl Client {
             output
         })
         .await
+    }
+
+    /// Runs `wait`, which has no effect and may be dropped, until a cancellation.
+    pub(crate) async fn wait_for_data<T>(&self, wait: impl Future<Output = Result<T, ChunkError>>) -> Result<T, Error> {
+        let Some(cancellation) = self.shared.cancellation.borrow().clone() else { return Ok(wait.await?) };
+        match select(pin!(wait), pin!(cancellation.0.subscribe().wait_for(|state| *state == State::Cancelled))).await {
+            Either::Left((result, _)) => Ok(result?),
+            Either::Right(_) => Err(Error::Cancelled),
+        }
     }
 
     /// Call before an edit, and before the first attempt of a mutation.

@@ -348,6 +348,16 @@ impl File {
 
     /// Like [`Self::read_at`]. If `fills_cache` is set, the result replaces what the attached cache has in that range.
     pub async fn read_bytes(&self, offset: u64, length: usize, fills_cache: bool) -> Result<Bytes, Error> {
+        self.prepare_read(offset, length, fills_cache).await?.await
+    }
+
+    /// The first step of [`Self::read_bytes`], which can commit. Its result only waits for data, and so may be dropped.
+    pub async fn prepare_read(
+        &self,
+        offset: u64,
+        length: usize,
+        fills_cache: bool,
+    ) -> Result<impl Future<Output = Result<Bytes, Error>>, Error> {
         if !self.is_readable() {
             return Err(Error::WrongAccessMode);
         }
@@ -358,16 +368,18 @@ impl File {
         let range = offset.min(self.get_size())..offset.saturating_add(length as u64).min(self.get_size());
         let earlier = (fills_cache && self.state.editor.has_append()).then(|| self.state.editor.take_snapshot(&range));
         caller.commit_appends(&self.state, fills_cache).await?;
-        // The cache would pad a shorter version to its old size. The rebase drops these pages anyway.
-        if let Some(earlier) = earlier.filter(|_| self.get_size() < range.end) {
-            return Ok(earlier.read_padded(&range).await?.into());
-        }
-        if fills_cache {
-            self.state.pages.mark_current(&(offset..offset.saturating_add(length as u64)));
-        }
-        let start_read = |_| self.state.pages.reads.start_read(self.client.get_runtime(), caller.thread);
-        let _running_read = self.write_through_cache.as_ref().map(start_read);
-        Ok(self.state.editor.read_range(offset, length).await?)
+        Ok(async move {
+            // The cache would pad a shorter version to its old size. The rebase drops these pages anyway.
+            if let Some(earlier) = earlier.filter(|_| self.get_size() < range.end) {
+                return Ok(earlier.read_padded(&range).await?.into());
+            }
+            if fills_cache {
+                self.state.pages.mark_current(&(offset..offset.saturating_add(length as u64)));
+            }
+            let start_read = |_| self.state.pages.reads.start_read(self.client.get_runtime(), caller.thread);
+            let _running_read = self.write_through_cache.as_ref().map(start_read);
+            Ok(self.state.editor.read_range(offset, length).await?)
+        })
     }
 
     /// `SEEK_HOLE` if `is_hole` is set, or else `SEEK_DATA`. Returns the size if there is no such offset before it.
@@ -383,7 +395,7 @@ impl File {
             self.keep_unread_version(offset).await.inspect_err(|_| self.undo_cached_write(offset, data))?;
         self.apply_edit(async || {
             if offset >= self.get_size() {
-                self.state.editor.retain_unedited_base().await?;
+                self.client.wait_for_data(self.state.editor.retain_unedited_base()).await?;
             }
             self.state.editor.wait_for_capacity().await?;
             let range = offset..offset.saturating_add(data.len() as u64);

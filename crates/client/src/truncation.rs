@@ -42,6 +42,13 @@ impl File {
         } else if size >= self.fetch_size().await? {
             return self.raise_size(size).await;
         }
+        // Once the edit is made, its process cannot exit before the commit. So the wait for the kept bytes comes first.
+        if size > 0 && !state.is_dirty() && !state.is_private.get() && state.editor.may_lack_chunks() {
+            let trial = FileEditor::new(caller.shared.chunks.clone(), state.editor.get_base());
+            trial.set_size(size)?;
+            caller.wait_for_data(Box::pin(trial.flush())).await?;
+            self.set_thread(caller.thread);
+        }
         self.apply_edit(async || self.change_range(size..u64::MAX, |editor| editor.set_size(size)).await).await?;
         let result = caller.commit_edits(state, Trigger::Removal).await;
         result.map_err(|error| caller.mark_outcome_unknown(state.get_inode(), error))

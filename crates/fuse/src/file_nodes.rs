@@ -166,6 +166,14 @@ impl MountState {
             Vec::from_iter(self.file_nodes.list_nodes(found.inode).filter_map(|id| self.file_nodes.find_handle(id)));
         while let Some(index) = files.iter().position(|file| file.is_joinable()) {
             let file = files.swap_remove(index);
+            // The kernel can hold the lock of the directory. It ignores these attributes, and asks again without that lock.
+            if !file.node.stalled_reads.is_empty()
+                && !file.can_diverge()
+                && file.get_known_attributes().get_ownership() == found.get_ownership()
+            {
+                self.kernel_cache.expire_attributes(file.node.id);
+                return Ok(found);
+            }
             file.set_thread(ThreadId(thread));
             let followed = file.node.refresh_attributes(thread, &file, file.follow_attributes(found)).await;
             if file.is_joinable() && file.get_known_attributes().inode == found.inode {

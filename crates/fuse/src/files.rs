@@ -12,7 +12,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use fuser::{Errno, FallocateFlags, FileHandle, FopenFlags, INodeNo, OpenFlags, Whence, WriteFlags};
-use pandofs_client::{File, LockOwner, OpenOptions, PageCache, ThreadId, VersionId};
+use pandofs_client::{Error, File, LockOwner, OpenOptions, PageCache, ThreadId, VersionId};
 
 use crate::context::Context;
 use crate::convert::{is_plain_read, to_open_options};
@@ -103,7 +103,7 @@ impl Context {
         let file = self.attach_file(file, node.0, flags).await;
         if options.truncate {
             file.set_size(0).await?;
-            file.node.reset_size(0);
+            file.node.record_truncation(0);
         } else if self.mount.file_nodes.find_sent_size(node.0).is_some_and(|size| size != file.get_size()) {
             file.node.clone().start_invalidation(file.get_size(), file.get_size());
         }
@@ -163,12 +163,27 @@ impl Context {
         if file.is_direct {
             self.use_file(&file).get_attributes().await?;
         }
+        loop {
+            if let Some(data) = self.attempt_read(&file, offset, length, flags).await? {
+                return Ok(data);
+            }
+        }
+    }
+
+    /// Returns `None` if the content was replaced while the read was [stalled](crate::stalled_reads).
+    async fn attempt_read(
+        &self,
+        file: &OpenFile,
+        offset: u64,
+        length: u32,
+        flags: OpenFlags,
+    ) -> Result<Option<Bytes>, Error> {
         let (runtime, range) = (self.client.get_runtime(), offset..offset.saturating_add(length.into()));
         if let Some((page_offset, error, time)) = file.node.failed_page.get()
             && range.contains(&page_offset)
             && runtime.get_monotonic_time() < time + FAULT_RETRY_TIME
         {
-            return Err(error.into());
+            return Err(error);
         }
         let fills_cache = !file.is_direct && flags.0 & libc::O_DIRECT == 0;
         if range.end > file.node.cached_write_offset.get() {
@@ -177,21 +192,30 @@ impl Context {
         if fills_cache {
             file.node.fills.record_fill(self.thread_id, range.clone());
         }
-        let data =
-            self.use_file(&file).read_bytes(offset, length as usize, fills_cache).await.inspect_err(|&error| {
-                if u64::from(length) <= PAGE_BYTES {
-                    file.node.failed_page.set(Some((offset, error, runtime.get_monotonic_time())));
-                }
-            })?;
-        file.node.has_pages.set(true);
-        // The kernel would pad a shorter version to its old size. An invalidation follows.
-        let longer = file.node.longer_content.borrow().clone().filter(|_| fills_cache);
-        if let Some((content, size)) = longer.as_deref().filter(|(_, size)| offset < *size)
-            && let Ok(data) = content.read_padded(&(offset..range.end.min(*size))).await
-        {
-            return Ok(data.into());
+        let record_failure = |&error: &Error| {
+            if u64::from(length) <= PAGE_BYTES {
+                file.node.failed_page.set(Some((offset, error, runtime.get_monotonic_time())));
+            }
+        };
+        let read =
+            self.use_file(file).prepare_read(offset, length as usize, fills_cache).await.inspect_err(record_failure)?;
+        let fetch = async {
+            let data = read.await.inspect_err(record_failure)?;
+            file.node.has_pages.set(true);
+            // The kernel would pad a shorter version to its old size. An invalidation follows.
+            let longer = file.node.longer_content.borrow().clone().filter(|_| fills_cache);
+            if let Some((content, size)) = longer.as_deref().filter(|(_, size)| offset < *size)
+                && let Ok(data) = content.read_padded(&(offset..range.end.min(*size))).await
+            {
+                return Ok(data.into());
+            }
+            Ok(data)
+        };
+        if fills_cache {
+            file.node.stalled_reads.run_fetch(runtime, fetch).await.transpose()
+        } else {
+            fetch.await.map(Some)
         }
-        Ok(data)
     }
 
     pub async fn seek_file(&self, handle: FileHandle, offset: u64, whence: Whence) -> Result<u64, Failure> {

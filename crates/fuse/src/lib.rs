@@ -41,6 +41,7 @@ mod revalidation;
 mod size_lookups;
 mod splices;
 mod squashed_root;
+mod stalled_reads;
 mod system_call;
 mod timeouts;
 mod walker;

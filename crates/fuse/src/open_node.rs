@@ -20,6 +20,7 @@ use crate::kernel_cache::NotificationKind;
 use crate::nodes::NodeId;
 use crate::page_fills::PageFills;
 use crate::page_notifications::TargetSize;
+use crate::stalled_reads::{STALL_TIME, StalledReads};
 
 /// Far longer than it takes a request from the device to the event loop.
 const DISPATCH_TIME: Duration = Duration::from_millis(3);
@@ -73,6 +74,7 @@ pub(crate) struct OpenNode {
     /// Whether the kernel can have outdated pages that only an open drops.
     has_skipped_invalidation: Cell<bool>,
     pub fills: PageFills,
+    pub stalled_reads: StalledReads,
     /// Whether the kernel has ignored a new mode or owner.
     has_outdated_ownership: Cell<bool>,
     /// Counts the write-backs, and the releases of mappable handles.
@@ -103,6 +105,7 @@ impl OpenNode {
             cached_write_offset: Cell::new(0),
             has_skipped_invalidation: Cell::new(false),
             fills: PageFills::default(),
+            stalled_reads: StalledReads::default(),
             has_outdated_ownership: Cell::new(false),
             write_back_count: Cell::new(0),
             truncation_lock: RwLock::new(()),
@@ -174,8 +177,21 @@ impl OpenNode {
         self.max_size.update(|max_size| max_size.max(size));
     }
 
+    /// Call before the reply to a truncation. The kernel then sets its size, and waits for the pages past it.
+    pub fn record_truncation(self: &Rc<Self>, size: u64) {
+        self.reset_size(size);
+        if self.find_handle(|file| file.is_readable()).is_some() {
+            let (node, runtime) = (Rc::downgrade(self), self.mount.client.get_runtime());
+            let delay = runtime.sleep(STALL_TIME);
+            runtime.spawn(async move {
+                delay.await;
+                node.upgrade().inspect(|node| node.stalled_reads.restart_reads());
+            });
+        }
+    }
+
     /// Call before a reply after which the kernel sets its size to `size` by itself.
-    pub fn reset_size(&self, size: u64) {
+    fn reset_size(&self, size: u64) {
         self.max_size.set(size);
     }
 
@@ -187,10 +203,10 @@ impl OpenNode {
     }
 
     /// Call before the reply to a truncation to `size`, so that no earlier invalidation restores the old size after it.
-    pub async fn finish_truncation(&self, size: u64) {
+    pub async fn finish_truncation(self: &Rc<Self>, size: u64) {
         let runtime = self.mount.client.get_runtime();
         let _ = runtime.run_with_timeout(SIZE_NOTIFICATION_TIMEOUT, self.target_size.limit_size(size)).await;
-        self.reset_size(size);
+        self.record_truncation(size);
     }
 
     async fn lower_size(self: &Rc<Self>) {
@@ -216,6 +232,9 @@ impl OpenNode {
             let (count, id, notifications) =
                 (self.requested_count.get(), self.id, self.mount.page_notifications.clone());
             self.lower_size().await;
+            if offset == 0 {
+                self.stalled_reads.restart_reads();
+            }
             self.has_pages.update(|has_pages| has_pages && offset > 0);
             let size = self.target_size.clone();
             let notify = move || notifications.invalidate_pages(id, offset, &size);

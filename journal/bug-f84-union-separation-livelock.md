@@ -15,8 +15,10 @@ The first attempt made all directory calls wait for the thread. It had no electi
 **Cost.** Path queries, and directory calls that meet a conflict, wait during such an evaluation.
 
 **What remains.** With 600,000 directories, a debug build on four cores had four elections: `large_union_commit_costs_elections` is expected
-to fail. By reading, the cause is that each replica applies the merge's rows without yielding. No fix was built. Applying them in slices would
-have to hold back reads, later log entries, checkpoints and snapshots, because a delta must not be applied twice.
+to fail. Each replica applies the merge's rows without yielding, for 1.2 to 2.3 s in one profile on a loaded machine. Three quarters of those samples
+were in `mirror_row`, which updates the in-memory maps of unions, and a tenth in the table. No fix was built. Faster maps would only raise the
+size at which it happens. Applying the rows in slices would have to hold back reads, later log entries, checkpoints and snapshots, because a delta must
+not be applied twice. One log entry for each staged part would avoid that, but the topology's readers take no locks, and would see half a merge.
 
 **Tests.** `large_trees_are_separated_off_the_event_loop_beside_directory_calls` and `separating_large_union_stalls`. The simulator
 detaches the topology for almost every change of a union.

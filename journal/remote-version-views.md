@@ -4,19 +4,17 @@ The handles of a file on one mount share a page cache. A lock or a reader must s
 it still relies on the old one. Three rules for who may move whom each failed: at the time of the lock, an idle SQLite connection and an
 editor look alike, because both have read without a lock. They differ only in their next call, so the decision now waits for that.
 
-**Invariant.** An edit at an offset is applied only to a line of versions that its handle has seen, and replaces only such a version.
+**Invariant.** An edit removes bytes of a remote version only if its handle has read that, or uses the file only under locks.
+It goes to the former version only if its process can know nothing of the move, and no other handle has used the new one.
 
 | The handle, since the move | Its edit |
 |---|---|
-| Has read under a lock, or is ordered by one | Replaces the new version |
-| Has appended, asked for the size, stored to a mapping, or read without a lock | Goes to the new version. If it removes bytes, that version stays as a conflict copy |
-| Has not been used | Returns the file to the handle's former base, as if nothing had moved. The other writers remember their base in turn |
+| Has read under a lock, or has not used the file without one before | Replaces the new version |
+| Holds a lock, has appended, read or stored to a mapping, or its process has called `stat` | Goes to the new version, as on a local disk. If it removes bytes of that, it stays as a conflict copy |
+| None of these | Returns the file to the handle's former base, as if nothing had moved |
 
-A lock orders an edit unless the base is another site's and the handle's last access was without a lock. If not both hold, any read counts
-like one under a lock. `fstat` names no handle, so it counts only for an edit by the same process at exactly the new size.
-
-A return is a move like any other, so it is refused (`EIO`) while another writer holds a lock, has last written without one, or
-may have mapped the file. [An earlier return](bug-f40-idle-writer-freezes-readers.md) had no such condition, and split transactions.
+A return is refused (`EIO`) while the mount has a lock on the file, or another open writer has used the new version or may have
+mapped it. [An earlier return](bug-f40-idle-writer-freezes-readers.md) had no such condition, and split transactions.
 
 | Other option | Why not |
 |---|---|
@@ -30,3 +28,10 @@ It also let a read of one byte or a page fault count as having seen the new vers
 
 `moved_writer_keeps_its_version.py` checks 270 combinations of writer, remote change, viewer and edit.
 `moved_writer_disturbs_lock_holder.py` checks the refusals.
+
+A model tester then found two regressions and a gap, from which the rules above follow. A lock holder that had learned the new
+version by `fstat`, a mapping or a second descriptor was returned to the old one (`lock_holder_edit_returns_to_old_version.py`). A return
+took read-only lock holders and newer editors along (`return_moves_other_handles_back.py`). A local append made the base count as
+read (`append_lets_editor_drop_remote_version.py`). A shared `fcntl` lock counted for only one handle of its process
+(`shared_sqlite_lock_leaves_conflict_copy.py`). The mount cannot see a read of cached pages through a mapping or `sendfile`,
+so such a lock holder can leave a needless conflict copy.

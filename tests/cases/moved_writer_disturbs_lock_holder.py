@@ -1,15 +1,14 @@
 #!/usr/bin/env python3
 """An editor at austin has read a file, and munich rewrites it. Another handle of the mount locks and reads the new version, and is in
-the middle of a change when the editor writes. Control: the editor does not write.
+the middle of a change when the editor, another process, writes. Control: the editor does not write.
 Right outcome: one version has exactly that change. The editor's write is refused, or is a version of its own."""
 
-import contextlib
 import fcntl
 import mmap
 import os
 from pathlib import Path
 
-from common import IS_CONTROL, Cluster, Result, run_case
+from common import IS_CONTROL, PROCESS_CONTEXT, Cluster, Result, run_case
 
 NAMES = ["locked", "unlocked", "mapped"]
 
@@ -35,8 +34,10 @@ def check_versions(work_directory: Path) -> Result:
             file.seek(6)
             file.write(b"1")
             if not IS_CONTROL:
-                with contextlib.suppress(OSError):
-                    os.pwrite(editor, b"E", 0)
+                process = PROCESS_CONTEXT.Process(target=os.pwrite, args=(editor, b"E", 0))
+                process.start()
+                process.join()
+                if process.exitcode == 0:
                     expected[name].add(b"Eooo")
             file.write(b"2")
             file.flush()

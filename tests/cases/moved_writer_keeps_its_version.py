@@ -1,7 +1,8 @@
 #!/usr/bin/env python3
 """A writer at austin has a file open, and munich changes it. Another handle of the writer's mount then looks at the file, and the
 writer edits it. This runs for each combination of these steps. Control: the other handle does nothing.
-Right outcome: the version of munich exists unchanged, beside the result of the edit on the writer's own version."""
+Right outcome: the version of munich exists unchanged, beside the result of the edit on the writer's own version. Under a lock, the edit
+applies to the version of munich, as on a local disk, and that also exists unchanged unless the result starts with it."""
 
 import fcntl
 import itertools
@@ -30,8 +31,8 @@ EDITS = {
 }
 
 
-def compute_edited_content(path: Path, edit: str) -> bytes:
-    path.write_bytes(BASE)
+def compute_edited_content(path: Path, content: bytes, edit: str) -> bytes:
+    path.write_bytes(content)
     with path.open("r+b") as file:
         EDITS[edit](file.fileno())
     return path.read_bytes()
@@ -41,7 +42,12 @@ def check_versions(work_directory: Path) -> Result:
     cluster = Cluster(work_directory, "--sites 2 --shards 2")
     austin, munich = cluster.get_mount("austin"), cluster.get_mount("munich")
     rows = {"-".join(row): row for row in itertools.product(WRITER_FLAGS, REMOTE_CONTENTS, VIEWER_FLAGS, EDITS)}
-    edited_contents = {edit: compute_edited_content(work_directory / "local", edit) for edit in EDITS}
+    edited_contents = {
+        name: compute_edited_content(
+            work_directory / "local", REMOTE_CONTENTS[remote] if writer == "locking_editor" else BASE, edit
+        )
+        for name, (writer, remote, _, edit) in rows.items()
+    }
     descriptors, failures = {}, []
     for name, (writer, _, viewer, _) in rows.items():
         (austin / name).write_bytes(BASE)
@@ -60,16 +66,20 @@ def check_versions(work_directory: Path) -> Result:
             if os.pread(viewer_descriptor, 20000, 0) != REMOTE_CONTENTS[remote] and viewer != "reader":
                 failures.append(f"{name}: read under the lock")
             fcntl.flock(viewer_descriptor, fcntl.LOCK_UN)
+            if viewer == "writable_locker":
+                os.close(viewer_descriptor)
         if writer == "locking_editor":
             fcntl.flock(writer_descriptor, fcntl.LOCK_EX)
         EDITS[edit](writer_descriptor)
-        if writer != "write_only" and os.pread(writer_descriptor, 20000, 0) != edited_contents[edit]:
+        if writer != "write_only" and os.pread(writer_descriptor, 20000, 0) != edited_contents[name]:
             failures.append(f"{name}: read after the edit")
         os.close(writer_descriptor)
     cluster.sync_sites()
-    for name, (_, remote, _, edit) in rows.items():
+    for name, (writer, remote, _, _) in rows.items():
         contents = sorted(path.read_bytes() for path in munich.glob(f"{name}*"))
-        if contents != sorted([REMOTE_CONTENTS[remote], edited_contents[edit]]):
+        edited, remote_content = edited_contents[name], REMOTE_CONTENTS[remote]
+        is_extended = writer == "locking_editor" and contents == [edited] and edited.startswith(remote_content)
+        if contents != sorted([remote_content, edited]) and not is_extended:
             failures.append(f"{name}: sizes {list(map(len, contents))}")
     return Result(not failures, f"{len(failures)} failures in {len(rows)} combinations: {failures[:8]}")
 

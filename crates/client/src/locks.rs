@@ -71,9 +71,15 @@ impl LockState {
         self.handle_locks.borrow().contains_key(&handle_id)
     }
 
-    /// `is_match` gets the id of the process that took a lock.
-    pub fn has_exclusive_lock(&self, is_match: impl Fn(u32) -> bool) -> bool {
-        self.held.borrow().0.iter().any(|lock| lock.is_exclusive && is_match(lock.pid))
+    /// `is_match` gets the id of the process that took a lock through the handle.
+    pub fn has_process_lock(&self, handle_id: u64, is_match: impl Fn(u32) -> bool) -> bool {
+        self.handle_locks.borrow().get(&handle_id).is_some_and(|locks| locks.0.iter().any(|lock| is_match(lock.pid)))
+    }
+
+    /// Whether a lock stands for all handles of its process. `is_match` gets the id of that.
+    pub fn has_process_wide_lock(&self, is_match: impl Fn(u32) -> bool) -> bool {
+        let is_process_wide = |lock: &FileLock| lock.is_exclusive || matches!(lock.owner, LockOwner::Fcntl(_));
+        self.held.borrow().0.iter().any(|lock| is_process_wide(lock) && is_match(lock.pid))
     }
 
     /// Whether it has no lock, and no change is running.

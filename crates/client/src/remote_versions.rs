@@ -1,8 +1,8 @@
 //! Moves a state that has writers to the version of another site, for a reader or a lock.
 //!
-//! The handles of a state share one page cache, so they move together. Each writer therefore has a [`View`], and an edit at an
-//! offset is applied only to a line of versions that its handle has seen, and replaces only such a version. If the state cannot
-//! return to that line, the edit is refused. See `journal/remote-version-views.md`.
+//! The handles of a state share one page cache, so they move together. Each writer therefore has a [`View`]. One that can know
+//! nothing of the move returns the state to its former base at its next edit, which fails if another handle has used the new one.
+//! Any other edits the new version, and keeps that too if it has not read it. See `journal/remote-version-views.md`.
 
 use std::cell::{Cell, RefCell};
 use std::rc::{Rc, Weak};
@@ -47,6 +47,8 @@ pub(crate) struct Writer {
     /// It held no lock at its last read or edit before the move.
     is_access_unlocked: Cell<bool>,
     view: RefCell<View>,
+    /// The size of the base after the last move. Further bytes are from this site.
+    unread_size: Cell<u64>,
     /// Each running edit at an offset holds a clone.
     view_guard: Rc<()>,
 }
@@ -54,6 +56,10 @@ pub(crate) struct Writer {
 impl Writer {
     fn get_view(&self) -> View {
         self.view.borrow().clone()
+    }
+
+    fn is_current(&self) -> bool {
+        matches!(self.get_view(), View::Current)
     }
 
     fn record_size_read(&self) {
@@ -83,12 +89,14 @@ impl FileState {
         let can_move = |writer: Rc<Writer>| match mover {
             _ if Rc::strong_count(&writer.view_guard) > 1 => false,
             Mover::Locker(Some(own)) | Mover::Editor(own) if Rc::ptr_eq(own, &writer) => true,
-            Mover::Editor(_) if self.get_locks().has_handle_locks(writer.handle_id) => false,
             _ if writer.is_append_only.get() => true,
             Mover::Reader => false,
-            Mover::Locker(_) | Mover::Editor(_) => !writer.is_edit_unlocked.get(),
+            Mover::Locker(_) => !writer.is_edit_unlocked.get(),
+            Mover::Editor(_) => matches!(writer.get_view(), View::Former(_)),
         };
-        !self.is_dirty()
+        let is_locked = matches!(mover, Mover::Editor(_)) && !self.get_locks().list_held_locks().is_empty();
+        !is_locked
+            && !self.is_dirty()
             && !self.has_edits_in_base.get()
             && self.executor_count.get() == 0
             && self.writers.borrow().iter().filter_map(Weak::upgrade).all(can_move)
@@ -96,17 +104,22 @@ impl FileState {
 }
 
 impl File {
-    /// Whether a [`Self::record_read`] would change the effect of the next edit.
+    /// Whether a [`Self::record_read`] can change the effect of a later edit.
     pub fn has_unread_version(&self) -> bool {
-        self.writer.as_ref().is_some_and(|writer| !matches!(writer.get_view(), View::Current))
+        self.state.writers.borrow().iter().filter_map(Weak::upgrade).any(|writer| !writer.is_current())
     }
 
     /// Call when the application reads through this handle, also from a cache.
     pub fn record_read(&self) {
-        if let Some(writer) = self.writer.as_ref().filter(|_| self.has_unread_version())
-            && (!self.may_rely_on_former_bytes(writer) || self.is_locked_by(self.get_caller().thread))
-        {
-            writer.view.take();
+        let (thread, locks) = (self.get_caller().thread, self.state.get_locks());
+        for writer in self.state.writers.borrow().iter().filter_map(Weak::upgrade).filter(|each| !each.is_current()) {
+            let has_read = match writer.handle_id == self.id {
+                true => !writer.is_access_unlocked.get() || self.is_locked_by(thread),
+                false => locks.has_process_lock(writer.handle_id, |pid| self.is_same_process(ThreadId(pid), thread)),
+            };
+            if has_read {
+                writer.view.take();
+            }
         }
         self.record_access(false);
     }
@@ -128,40 +141,46 @@ impl File {
         if is_edit {
             writer.is_edit_unlocked.set(is_unlocked);
         }
-        if !self.has_unread_version() {
-            writer.is_access_unlocked.set(is_unlocked);
+        if writer.is_current() {
+            writer.is_access_unlocked.set(is_unlocked && !self.is_locked_by(self.get_caller().thread));
         }
         writer.record_size_read();
     }
 
-    /// Whether the base is another site's, and `writer` has used the file without a lock before the move.
-    fn may_rely_on_former_bytes(&self, writer: &Writer) -> bool {
-        writer.is_access_unlocked.get() && self.state.get_base_version().origin != self.client.get_site()
+    fn is_same_process(&self, first: ThreadId, second: ThreadId) -> bool {
+        self.client.shared.process_model.get().is_some_and(|model| model.is_same_process(first, second))
     }
 
-    /// Whether this handle has a lock, or the process of `thread` has an exclusive one.
+    /// Whether this handle has a lock, or the process of `thread` has an exclusive one or one by `fcntl`.
     fn is_locked_by(&self, thread: ThreadId) -> bool {
-        let model = self.client.shared.process_model.get();
-        let is_caller = |pid| model.is_some_and(|model| model.is_same_process(ThreadId(pid), thread));
-        self.has_locks() || self.state.get_locks().has_exclusive_lock(is_caller)
+        self.has_locks()
+            || self.state.get_locks().has_process_wide_lock(|pid| self.is_same_process(ThreadId(pid), thread))
     }
 
-    /// Whether `thread` can have got `offset` as the size of the base, and not as that of `former`.
-    fn is_new_size(&self, offset: u64, former: &FormerBase, thread: ThreadId) -> bool {
-        let has_read_size = self.client.shared.process_model.get().is_none_or(|model| {
-            former.size_readers.borrow().iter().any(|&other| other == thread || model.is_same_process(other, thread))
-        });
-        has_read_size && offset == self.get_size() && offset != former.file.attributes.size
+    /// The base to which an edit of `thread` at `offset` refers, unless it has a lock or can have learned the new size.
+    fn find_former_base(&self, offset: u64, thread: ThreadId) -> Option<Rc<FormerBase>> {
+        let View::Former(base) = self.writer.as_ref()?.get_view() else { return None };
+        let has_read_size = match self.client.shared.process_model.get() {
+            Some(_) => {
+                base.size_readers.borrow().iter().any(|&other| other == thread || self.is_same_process(other, thread))
+            }
+            None => offset == self.get_size() && offset != base.file.attributes.size,
+        };
+        (!has_read_size && !self.is_locked_by(thread)).then_some(base)
     }
 
-    /// Call before a write-back. Its pages have the bytes of the base, so it cannot return to a former one.
+    /// Whether the handle relies on a former base that has at least `size` bytes.
+    pub(crate) fn has_former_size(&self, size: u64) -> bool {
+        self.find_former_base(u64::MAX, self.get_caller().thread).is_some_and(|base| size <= base.file.attributes.size)
+    }
+
+    /// Call before a write-back. Its pages have the bytes of the base, so it cannot return to a former one. The kernel does not
+    /// tell whose stores they are, so it never starts a version beside one of this site.
     pub(crate) async fn keep_mapped_version(&self) -> Result<(), Error> {
-        let Some(writer) = &self.writer else { return Ok(()) };
-        if self.has_unread_version() && self.may_rely_on_former_bytes(writer) {
-            let caller = self.get_caller();
+        let Some(writer) = self.writer.as_ref().filter(|writer| !writer.is_current()) else { return Ok(()) };
+        if writer.is_access_unlocked.get() && self.state.get_base_version().origin != self.client.get_site() {
             writer.record_size_read();
-            Box::pin(self.apply_view(&caller, writer, 0)).await?;
-            self.set_thread(caller.thread);
+            self.keep_unread_version(0).await?;
         }
         Ok(())
     }
@@ -169,7 +188,7 @@ impl File {
     /// Call before an edit that starts at `offset`, or sets the size to it. No other handle moves the state until the result is dropped.
     pub(crate) async fn keep_unread_version(&self, offset: u64) -> Result<Option<Rc<()>>, Error> {
         let Some(writer) = &self.writer else { return Ok(None) };
-        if self.has_unread_version() {
+        if !writer.is_current() {
             let caller = self.get_caller();
             Box::pin(self.apply_view(&caller, writer, offset)).await?;
             self.set_thread(caller.thread);
@@ -180,14 +199,16 @@ impl File {
     async fn apply_view(&self, caller: &Client, writer: &Rc<Writer>, offset: u64) -> Result<(), Error> {
         let state = &self.state;
         state.check_not_fenced()?;
-        if self.is_locked_by(caller.thread) && !self.may_rely_on_former_bytes(writer) {
+        if self.is_locked_by(caller.thread) && !writer.is_access_unlocked.get() {
             writer.view.take();
             return Ok(());
         }
-        if let View::Former(base) = writer.get_view() {
-            if self.is_new_size(offset, &base, caller.thread) {
+        if self.find_former_base(offset, caller.thread).is_none() {
+            writer.record_size_read();
+            if offset >= writer.unread_size.get() {
                 return Ok(());
             }
+        } else {
             caller.commit_edits(state, Trigger::Edit).await?;
             // The stores to a mapping cannot be saved first, because the kernel keeps pages locked during this edit.
             if let Some(model) = caller.shared.process_model.get()
@@ -255,6 +276,7 @@ impl Client {
         self.rebase_state(state, target.attributes, target.content).await?;
         state.is_diverged.set(matches!(mover, Mover::Editor(_)));
         for writer in state.writers.borrow().iter().filter_map(Weak::upgrade) {
+            writer.unread_size.set(target.attributes.size);
             writer.view.replace(match writer.get_view() {
                 View::Former(base) if base.file.content.version == version => View::Current,
                 View::Former(base) => View::Former(base),

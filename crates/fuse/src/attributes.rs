@@ -34,7 +34,7 @@ impl Context {
             if file.has_unread_version()
                 && SystemCall::read(&self.mount, self.thread_id).await.is_some_and(|call| call.is_read())
             {
-                file.record_read();
+                self.use_file(&file).record_read();
             }
             self.use_file(&file).record_cached_read();
         }

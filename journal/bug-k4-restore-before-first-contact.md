@@ -16,7 +16,8 @@ awaits its import now answers. An answer from a node with more sites in its clus
 each shard. A majority of sites would not do: in the first history, the restored site is in two majorities that share no other site.
 
 A site whose disks were all emptied founds itself again, and its disks and every answer equal those of a first start. So each node records its first start
-in the cluster directory, and one that finds the record but no log does not count as a founder (`emptied_site_forks_history`).
+in the cluster directory, and one that finds the record but no log does not count as a founder (`emptied_site_forks_history`). The record at first preceded
+the log, so a start that failed in between counted as an emptying. A model tester found that, and the log directory is now created first.
 
 **Remains.** A machine that has lost that record too, or could not write it, has the files of a first start (`reinstalled_site_forks_history`, expected to
 fail). It must act as it did then, because any two new sites are documented to exchange writes. Requiring the answer of one fixed site would be safe, but

@@ -87,12 +87,13 @@ impl DataDirectory {
         names.map(|name| self.path.join(format!("{name}{suffix}")))
     }
 
-    /// Returns whether the node has ever lost its log. Call before the log is opened.
-    pub fn detect_emptying(&self, has_started_before: bool) -> Result<bool, ServerError> {
+    /// Creates the directory of the first log, and returns whether the node has ever lost one.
+    pub fn prepare_log(&self, has_started_before: bool) -> Result<bool, ServerError> {
         let [log_path, _] = self.get_loop_paths(Plane::Metadata, 0);
         if has_started_before && !log_path.exists() {
             create_empty_file(&self.path, EMPTIED_FILE_NAME).map_err(attach_path(&self.path))?;
         }
+        HostDisk::open(&log_path).map_err(attach_path(&log_path))?;
         Ok(self.path.join(EMPTIED_FILE_NAME).exists())
     }
 
@@ -172,9 +173,7 @@ mod tests {
         let path = root.path().join("data");
         let start_node = |identity| {
             let directory = DataDirectory::open(&path, identity).unwrap();
-            let is_emptied = directory.detect_emptying(crate::first_start::record_start(root.path(), identity));
-            fs::create_dir_all(path.join("log")).unwrap();
-            is_emptied.unwrap()
+            crate::first_start::record_start(root.path(), identity, &directory).unwrap()
         };
         assert_eq!([start_node(&identity), start_node(&identity)], [false, false]);
         fs::remove_dir_all(&path).unwrap();

@@ -40,7 +40,7 @@ pub fn run_node(cluster: &ClusterDirectory, node: NodeId) -> Result<(), ServerEr
         layout: cluster.get_layout().clone(),
     };
     let directory = DataDirectory::open(&cluster.get_data_directory(node), &identity)?;
-    let is_emptied = directory.detect_emptying(record_start(cluster.get_path(), &identity))?;
+    let is_emptied = record_start(cluster.get_path(), &identity, &directory)?;
     cluster.load_revocation_file(&cluster.get_data_directory(node)).map_err(HostError::from)?;
     let metadata_loop_count = cluster.get_layout().event_loop_count;
     let host = NodeHost {

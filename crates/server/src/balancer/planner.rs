@@ -70,8 +70,16 @@ impl Planner<'_> {
 
     fn can_receive(&self, node_index: u16) -> bool {
         self.get_state(node_index) == NodeState::Active
-            && self.find_status(node_index).is_some_and(|status| !status.is_disk_full)
-            && !self.observations[usize::from(node_index)].is_disk_failing
+            && self.find_status(node_index).is_some()
+            && !self.has_bad_disk(node_index)
+    }
+
+    fn is_disk_full(&self, node_index: u16) -> bool {
+        self.find_status(node_index).is_some_and(|status| status.is_disk_full)
+    }
+
+    fn has_bad_disk(&self, node_index: u16) -> bool {
+        self.is_disk_full(node_index) || self.observations[usize::from(node_index)].is_disk_failing
     }
 
     /// The nodes to which a replica of `placement` can move.
@@ -121,13 +129,14 @@ impl Planner<'_> {
         };
         match replica_move {
             ReplicaMove::Learning { node_index, .. } => {
-                // The leader must not be the outgoing node, whose replacement would cost an election.
-                let is_ready = self.list_other_nodes(shard, rank).any(|index| {
+                // The replacement of a leader costs an election, so it first hands over if another replica can lead.
+                let must_replace_leader = self.list_other_nodes(shard, rank).all(|index| self.has_bad_disk(index));
+                let mut leaders = self.list_other_nodes(shard, rank).chain(must_replace_leader.then_some(holder_index));
+                let is_ready = leaders.any(|index| {
                     self.find_group(index, shard).is_some_and(|group| group.ready_learner_index == Some(node_index))
                 });
-                let has_bad_disk = self.find_status(node_index).is_some() && !self.can_receive(node_index);
                 if self.get_state(node_index) != NodeState::Active
-                    || has_bad_disk
+                    || self.has_bad_disk(node_index)
                     || self.list_other_nodes(shard, rank).any(is_lost)
                 {
                     placement.replica_move = None;
@@ -167,7 +176,8 @@ impl Planner<'_> {
         loads
     }
 
-    /// Starts the most urgent move: off a dead node, off a draining one, or off the fullest. Returns false if none helps.
+    /// Starts the most urgent move: off a dead node, off a full disk of a shard without space, off a draining node, or off
+    /// the most loaded one. Returns false if none helps.
     fn start_move(&mut self) -> bool {
         let loads = self.compute_planned_loads();
         let get_load = |index: u16| loads[usize::from(index)];
@@ -180,11 +190,15 @@ impl Planner<'_> {
             for rank in ranks {
                 let source = placement.replicas[rank].node_index;
                 let state = self.get_state(source);
+                let is_out_of_space = self.is_disk_full(source)
+                    && self.list_other_nodes(shard, rank).any(|index| self.is_disk_full(index));
                 if state != NodeState::Active
+                    || is_out_of_space
                     || (get_load(source) > get_load(target) + self.layout.get_shard_weight(shard)
                         && self.is_voter(source, shard))
                 {
-                    let urgency = (state == NodeState::Dead, state == NodeState::Draining, get_load(source));
+                    let urgency =
+                        (state == NodeState::Dead, is_out_of_space, state == NodeState::Draining, get_load(source));
                     candidates.push((urgency, Reverse(get_load(target)), shard, rank, target));
                 }
             }

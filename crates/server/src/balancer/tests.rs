@@ -138,6 +138,37 @@ fn a_move_leaves_a_learner_whose_disk_is_full_or_failing() {
 }
 
 #[test]
+fn a_leader_is_replaced_only_if_no_other_replica_can_lead() {
+    for full_count in 0..3 {
+        let mut map = create_map(4);
+        let placement = &mut map.placements[0];
+        placement.replica_move = Some(ReplicaMove::Learning { rank: placement.leader_rank, node_index: 3 });
+        let followers = placement.list_voters().into_iter().skip(1);
+        let mut observations = Vec::from_iter((0..4).map(|index| observe_node(&map, index, false)));
+        for index in followers.take(full_count) {
+            observations[usize::from(index)].status.as_mut().unwrap().is_disk_full = true;
+        }
+        let planned = plan_map(&create_layout(4), &map, &observations, 0);
+        assert_eq!(planned.placements[0].get_generation() > 0, full_count == 2);
+    }
+}
+
+#[test]
+fn a_shard_with_two_full_disks_leaves_one_although_the_loads_are_even() {
+    let map = create_map(4);
+    let mut observations = Vec::from_iter((0..4).map(|index| observe_node(&map, index, false)));
+    for full_index in 0..2 {
+        observations[full_index].status.as_mut().unwrap().is_disk_full = true;
+        let planned = plan_map(&create_layout(4), &map, &observations, usize::MAX);
+        for placement in &planned.placements {
+            let source = placement.replica_move.map(|each| placement.replicas[each.get_rank()].node_index);
+            let is_out_of_space = full_index == 1 && (0..2).all(|index| placement.find_rank(index).is_some());
+            assert_eq!(source.map(|index| index < 2), is_out_of_space.then_some(true));
+        }
+    }
+}
+
+#[test]
 fn unsafe_changes_are_refused() {
     let assert_refused = |map: &SiteMap, change, expected: &str| {
         let message = apply_change(map, &change, None).unwrap_err();

@@ -1,0 +1,12 @@
+# Added nodes did not end `ENOSPC`, and drains of full nodes timed out
+
+**Found by** a model tester, with `added_nodes_leave_site_full`.
+
+**Cause.** A move waited until another replica than the outgoing one led. A replica with a full disk takes no leadership, so with two of those, a move of the
+third never ended. Two such moves stopped all others. The balancer also moved replicas only by their number, so a shard could stay on two full disks.
+
+**Fix.** If no other replica can lead, the learner replaces the leader. A shard with two full disks leaves one of them, before any move but those off dead nodes.
+
+**Cost.** One election for such a move.
+
+**Test.** The case, `a_leader_is_replaced_only_if_no_other_replica_can_lead` and `a_shard_with_two_full_disks_leaves_one_although_the_loads_are_even`.

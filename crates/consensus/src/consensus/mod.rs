@@ -193,6 +193,11 @@ impl Consensus {
         self.node.borrow().groups.iter().any(|group| group.shard == shard && group.has_founded)
     }
 
+    /// Whether this node's replica of `shard` is known to have all that its rank has acknowledged.
+    pub fn is_intact(&self, shard: ShardId) -> bool {
+        self.node.borrow().groups.iter().any(|group| group.shard == shard && group.is_intact())
+    }
+
     pub fn get_status(&self) -> ConsensusStatus {
         self.node.borrow().get_status()
     }

@@ -55,6 +55,8 @@ pub(crate) struct Directive {
     pub retirements: Retirements,
     /// Set if this site is retired or has lost history.
     pub is_refused: bool,
+    /// Whether the site may send its log: see [`crate::replication::verification`].
+    pub is_verified: bool,
     /// `None` until all shards have answered one poll of this topology leader.
     pub commits: Option<CommitVector>,
     pub audits: Audits,
@@ -203,6 +205,9 @@ impl Merges {
         leader.admission.set_limit(leader.runtime.get_monotonic_time(), call_rate);
         streams.continuity.forget_peers(&directive.retirements);
         let previous = streams.directive.replace(directive.clone());
+        if previous.is_verified != directive.is_verified {
+            streams.get_log(self.shards.site).changed.notify_waiters();
+        }
         let published = directive.published.max(self.shards.get_replica(leader.shard).borrow().marks.published);
         // A new leader must also reach what its predecessor promised, because other sites can depend on that.
         let promised = directive.peer_merged.iter().map(|merged| merged.get(self.shards.site));

@@ -48,7 +48,9 @@ impl ContinuityChecks {
 impl Replication {
     /// Call after a peer has answered. Succeeds when `leader` may send the site's own log.
     pub(crate) async fn confirm_history(&self, leader: &Leader) -> Result<(), StoreError> {
-        self.verification.wait_until_verified().await;
+        while !leader.streams.directive.borrow().is_verified {
+            leader.streams.get_log(self.shards.site).changed.notified().await;
+        }
         let is_refused = leader.streams.continuity.list_restored_sites().contains(&self.shards.site);
         if is_refused { Err(StoreError::SiteRefused) } else { Ok(()) }
     }

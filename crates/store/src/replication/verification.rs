@@ -3,8 +3,8 @@
 //! Such a site may have been restored from a backup, and a peer that has missed all of the lost history cannot reveal that. So
 //! the topology leader compares each shard's log with the position of each peer, which it asks directly and through the others.
 //!
-//! The result stays in memory, where no backup restores it, and every event loop copies it from the topology replicas. So it
-//! outlasts failovers and rolling restarts.
+//! The result stays in memory, where no backup restores it, so it outlasts failovers and rolling restarts only as a copy. It
+//! holds for one history, so a topology replica copies it only once it has that log, and the other shards take it from the polls.
 //!
 //! While a process that has founded the site on its first disk runs, a site with which no answering one has ever had contact is not waited for.
 //! Later it is, because a backup can be older than any contact.
@@ -25,7 +25,6 @@ use pandofs_transport::{
     Envelope, REPLICA_COUNT, RouteError, Service, ShardId, ShardRequest, ShardRouter, SiteId, register_shard_service,
 };
 use serde::{Deserialize, Serialize};
-use tokio::sync::Notify;
 
 use super::Replication;
 use super::continuity::{Continuity, StreamPosition, check_continuity};
@@ -46,19 +45,15 @@ const CONTACT_TIMESTAMP: u64 = 1;
 #[derive(Default)]
 pub(crate) struct Verification {
     is_verified: Cell<bool>,
-    verified: Notify,
 }
 
 impl Verification {
-    pub async fn wait_until_verified(&self) {
-        while !self.is_verified.get() {
-            self.verified.notified().await;
-        }
+    pub fn is_verified(&self) -> bool {
+        self.is_verified.get()
     }
 
     fn set_verified(&self) {
         self.is_verified.set(true);
-        self.verified.notify_waiters();
     }
 }
 
@@ -145,7 +140,10 @@ impl Replication {
     }
 
     async fn copy_verification(self: Rc<Self>) {
-        select(pin!(self.poll_own_replicas(Request::IsVerified)), pin!(self.verification.wait_until_verified())).await;
+        while !self.shards.consensus.is_intact(ShardId::TOPOLOGY) {
+            self.shards.router.runtime.sleep(RETRY_DELAY).await;
+        }
+        self.poll_own_replicas(Request::IsVerified).await;
         self.verification.set_verified();
     }
 

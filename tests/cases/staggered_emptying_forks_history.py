@@ -1,0 +1,7 @@
+#!/usr/bin/env python3
+"""Like staggered_restore_forks_history, with emptied disks. munich has never had contact, and all machines keep `started`."""
+
+from common import run_case
+from staggered_restore_forks_history import check_history
+
+run_case(lambda work_directory: check_history(work_directory, is_emptied=True))

@@ -13,9 +13,12 @@ The cluster file can be as old as the map, so the replica also asks the topology
 Founders whose cluster files all predate every `node add`, and that reach no other site, have the files, disks and answers of their first start,
 so they must act as they did then. But a client's cluster file lists the nodes that have replaced them, which are at least three. So a client sends no call
 until it has a map that lacks at most two nodes of its file, and no process adopts a map with fewer nodes than it knows. `node add` appends no node
-while an earlier one is unregistered, so that failed commands cannot lock clients out.
+while an earlier one is unregistered, so that failed commands cannot lock clients out. A model tester then showed that a site could not be mounted after
+a restore from before three additions (`restored_site_cannot_be_mounted`), or if it was founded with added nodes (`initial_added_nodes_block_mount`). So a client also
+continues if a topology replica has started with a file that lists those nodes, with which it would have waited for them.
 
-**Remains.** A client that has the first cluster file too knows no current node, and gets the answers of a new cluster.
+**Remains.** A client whose file lists fewer than three added nodes gets the answers of a new cluster. So does any client, once the founders have
+formed their site and then got a newer file.
 `founders_and_mount_with_first_cluster_file` shows that, and is expected to fail. Only outside information helps:
 
 - A command `site create`, whose permission the nodes kept in memory, was built and passed the case. It was removed again, because every deployment that

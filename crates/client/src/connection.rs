@@ -344,8 +344,8 @@ impl Connection {
         {
             Ok(()) => self.is_map_checked.set(true),
             Err(_) => tracing::error!(
-                "no node of {} that answers knows the added nodes of the cluster file; start them, or repeat \
-                 `pandofs node add` if it has failed",
+                "no node of {} that answers knows the added nodes of the cluster file; start them, or \
+                 copy that file to its nodes and restart those, or repeat `pandofs node add`",
                 self.router.layout.get_site_name(self.site)
             ),
         }

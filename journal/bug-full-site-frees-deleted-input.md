@@ -1,13 +1,17 @@
-# A full site frees a deleted file that a retirement would save (open)
+# A full site freed a deleted file that a retirement would save (partly open)
 
 Found by a model tester, as the rest of F73.
 
 **Symptom.** The origin runs `gzip input`, and the other site has no space for the result. If the origin is lost a minute later, `/lost+found-SITE` lacks `input`.
 
-**Cause.** After 30 s, a full site keeps only the earlier content of the names that can be incomplete.
+**Cause.** After 30 s, a full site kept only the earlier content of the names that can be incomplete, even if it stayed full without the rest.
 
-**Not fixed.** No change was tried, for this reason. `gzip input` sends the same operations as saving one file, and then deleting another to make
-room for it. A site that keeps the deleted file until the new one has arrived never gets that room, so none of the origin's later data would reach it
-either. With room for only one of the two, any order of steps has a time at which the site holds neither.
+**Fix.** It frees the rest only if that can make room for all data that it lacks. It compares an upper bound of the former with a lower bound of the latter, so a site
+whose live files fit always gets the room.
 
-**Test.** `full_site_frees_deleted_input`, an expected failure.
+**Cost.** A round of a full site probes the chunks of its incomplete files. Deletions at other sites free nothing at a site whose live files do not fit.
+
+**Open.** With room for only one of the two files, the site holds neither during the transfer. `gzip input` sends the same operations as saving one file, and then
+deleting another to make room for it. A site that kept the deleted file until the new one had arrived would never get that room.
+
+**Tests.** `a_full_site_frees_a_deleted_file_only_if_that_makes_room`; the case `full_site_frees_deleted_input`. `full_site_frees_input_for_its_successor` is an expected failure.

@@ -18,7 +18,6 @@
 //! that version: its origin keeps them. Before that, every chunk node stores `E` durably, so a fetch of the page that is in
 //! progress protects the children in `E` or fetches them again.
 
-use std::cell::RefCell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
 use std::rc::Rc;
@@ -60,6 +59,9 @@ pub trait References {
 
     /// The next manifests, or `None` at the end.
     fn scan_manifests(&mut self) -> impl Future<Output = Result<Option<ReferenceBatch>, Self::Error>>;
+
+    /// Stores the leases in `listed`. Returns them, and those that were last stored for its silent sites.
+    fn update_peer_leases(&mut self, listed: &PeerLeases) -> impl Future<Output = Result<Vec<Subtree>, Self::Error>>;
 }
 
 /// The nodes that have answered a poll. It differs from an earlier poll if a node can have new garbage.
@@ -69,11 +71,11 @@ pub struct NodePoll {
     silent_count: usize,
     /// The nodes that have lost data. One that is being added has had none.
     emptied_count: usize,
-    peer_leases: PeerLeases,
+    pub peer_leases: PeerLeases,
 }
 
 /// What the clients of each other site lease, and that site may lack. `None` if the site has not answered.
-type PeerLeases = BTreeMap<SiteId, Option<BTreeSet<Subtree>>>;
+pub type PeerLeases = BTreeMap<SiteId, Option<BTreeSet<Subtree>>>;
 
 impl NodePoll {
     pub fn has_chunks(&self) -> bool {
@@ -213,18 +215,13 @@ impl Traversal<'_> {
 pub struct Collector {
     replicas: Rc<Replicas>,
     mark_capacity: usize,
-    last_peer_leases: RefCell<BTreeMap<SiteId, BTreeSet<Subtree>>>,
 }
 
 impl Collector {
     /// `client` must have a node's certificate. The references are scanned once per `mark_capacity` live chunks, each of
     /// which takes up to 16 bytes of memory.
     pub fn new(client: &ChunkClient, mark_capacity: usize) -> Self {
-        Self {
-            replicas: client.replicas.create_for_service(Service::ChunkPeer),
-            mark_capacity: mark_capacity.max(1),
-            last_peer_leases: RefCell::default(),
-        }
+        Self { replicas: client.replicas.create_for_service(Service::ChunkPeer), mark_capacity: mark_capacity.max(1) }
     }
 
     /// `peer_sites` are the other sites that are not retired.
@@ -246,11 +243,6 @@ impl Collector {
             nodes,
             peer_leases,
         }
-    }
-
-    /// Replaces the last known leases of `peer_sites`, which are outdated after another node has been the collector.
-    pub async fn reload_peer_leases(&self, peer_sites: &[SiteId]) {
-        self.list_peer_leases(peer_sites.iter()).await;
     }
 
     /// Tells the nodes that the site's files were checked after `poll`.
@@ -287,9 +279,7 @@ impl Collector {
         }
         let (mut next_start, mut has_deferred, mut nodes) =
             (Some(0), peer_leases != poll.peer_leases, poll.nodes.clone());
-        for site in peer_leases.keys() {
-            leases.extend(self.last_peer_leases.borrow().get(site).cloned().unwrap_or_default());
-        }
+        leases.extend(references.update_peer_leases(&peer_leases).await?);
         let traversal = Traversal { replicas: &self.replicas, epoch, is_epoch_stored: OnceCell::new() };
         let mut leased = BTreeSet::new();
         let mark_leased = |fingerprint| leased.extend([fingerprint]);
@@ -330,8 +320,6 @@ impl Collector {
                 }
             }
         }
-        let answers = leases.iter().filter_map(|(&site, site_leases)| Some((site, site_leases.clone()?)));
-        self.last_peer_leases.borrow_mut().extend(answers);
         leases
     }
 

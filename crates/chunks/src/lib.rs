@@ -36,10 +36,11 @@ mod wan_protocol;
 mod window;
 
 pub use client::{ChunkClient, ChunkOptions};
-pub use collector::{Collector, NodePoll, ReferenceBatch, References};
+pub use collector::{Collector, NodePoll, PeerLeases, ReferenceBatch, References};
 pub use editor::{ChunkEpochs, FileEditor, Snapshot, merge_bytes};
 pub use error::ChunkError;
 pub use manifest::{MAX_FILE_BYTES, MAX_INLINE_BYTES, MAX_MANIFEST_BYTES, Manifest};
 pub use priority::Priority;
+pub use protocol::Subtree;
 pub use server::{ChunkServer, EpochSource};
 pub use status::{ChunkCounters, ChunkStatus, LinkStatus};

@@ -9,8 +9,9 @@ use futures_util::{StreamExt, stream};
 use pandofs_transport::{NodeId, SiteId};
 
 use crate::chunk::ChunkId;
+use crate::manifest::decode_page;
 use crate::placement::{list_chunk_nodes, list_members, list_previous_nodes, place_chunk};
-use crate::protocol::MAX_BATCH_LENGTH;
+use crate::protocol::{MAX_BATCH_LENGTH, Subtree, list_subtrees};
 use crate::replicas::{QUORUM, Replicas};
 use crate::{ChunkClient, ChunkError, Manifest};
 
@@ -45,6 +46,33 @@ impl ChunkClient {
             }
         }
         Ok(false)
+    }
+
+    /// Whether this site certainly lacks more than `byte_count` bytes of `manifests`. It stores nothing.
+    pub async fn is_shortfall_above(&self, manifests: &[Manifest], byte_count: u64) -> bool {
+        let (replicas, mut missing_chunks, mut missing_bytes) = (&self.replicas, BTreeSet::new(), 0);
+        let probe_subtree = async |Subtree { chunk, height }| {
+            let is_absent = replicas.is_chunk_absent(chunk, &[replicas.site], QUORUM - 1).await == Ok(true);
+            let page = match height {
+                0 => None,
+                _ if is_absent => {
+                    replicas.read_from_holders(chunk, |node| !replicas.rpc.check_suspect(node)).await.ok()
+                }
+                _ => replicas.read_local(chunk, chunk.get_full_range()).await,
+            };
+            let children = page.and_then(|page| decode_page(&page, height).ok()).map(|each| list_subtrees(&each));
+            (is_absent.then_some(chunk), children.unwrap_or_default())
+        };
+        let mut pending = Vec::from_iter(manifests.iter().flat_map(|manifest| list_subtrees(manifest.get_root())));
+        while !pending.is_empty() && missing_bytes <= byte_count {
+            let batch = pending.split_off(pending.len().saturating_sub(PROBE_CONCURRENCY));
+            for (missing_chunk, children) in join_all(batch.into_iter().map(probe_subtree)).await {
+                let new_chunk = missing_chunk.filter(|&chunk| missing_chunks.insert(chunk));
+                missing_bytes += new_chunk.map_or(0, |chunk| u64::from(chunk.length));
+                pending.extend(children);
+            }
+        }
+        missing_bytes > byte_count
     }
 }
 

@@ -5,6 +5,7 @@
 
 mod audit;
 mod fallbacks;
+mod peer_leases;
 mod scan;
 
 use std::collections::VecDeque;
@@ -12,13 +13,16 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use futures_util::future::join_all;
-use pandofs_chunks::{ChunkClient, ChunkError, Collector, Manifest, NodePoll, ReferenceBatch, References};
+use pandofs_chunks::{
+    ChunkClient, ChunkError, Collector, Manifest, NodePoll, PeerLeases, ReferenceBatch, References, Subtree,
+};
 use pandofs_runtime::probe;
 use pandofs_store::{ShardEpoch, SiteSnapshot, SnapshotError, Store, StoreError, UnmergedOperations, VersionVector};
 use pandofs_transport::ShardId;
 
 use self::audit::ContentAudit;
 use self::fallbacks::NeededFallbacks;
+use self::peer_leases::update_peer_leases;
 use self::scan::{RowScan, run_with_snapshots};
 use crate::rows::{list_manifest_ranges, list_row_manifests};
 
@@ -40,6 +44,7 @@ enum RoundError {
 
 pub(crate) struct ContentCollector {
     store: Rc<Store>,
+    chunks: Rc<ChunkClient>,
     collector: Collector,
     /// What the last round saw, if it has left nothing to collect.
     collected_state: Option<(NodePoll, Vec<ShardEpoch>)>,
@@ -54,6 +59,7 @@ impl ContentCollector {
         runtime.spawn(ContentAudit::new(store.clone(), chunks.clone(), interval).run_audits());
         let mut this = Self {
             collector: Collector::new(chunks, MARK_CAPACITY),
+            chunks: chunks.clone(),
             collected_state: None,
             scan_time: Duration::ZERO,
             merge_history: VecDeque::new(),
@@ -62,7 +68,6 @@ impl ContentCollector {
         runtime.clone().spawn(async move {
             loop {
                 let leadership_start = wait_for_leadership(&this.store).await;
-                this.collector.reload_peer_leases(&this.store.attachments.list_active_peers()).await;
                 loop {
                     runtime.sleep(interval.max(std::mem::take(&mut this.scan_time) * PAUSE_FACTOR)).await;
                     if !is_leading_since(&this.store, leadership_start) {
@@ -78,6 +83,7 @@ impl ContentCollector {
     async fn run_round(&mut self) -> Result<(), RoundError> {
         let store = &self.store;
         let mut poll = self.collector.poll_nodes(&store.attachments.list_active_peers()).await;
+        update_peer_leases(store, &poll.peer_leases).await?;
         if !poll.has_chunks() || poll.is_blocked_by_peer() {
             return Ok(());
         }
@@ -106,7 +112,7 @@ impl ContentCollector {
         epoch: u64,
         snapshots: &mut Vec<SiteSnapshot>,
     ) -> Result<bool, RoundError> {
-        let Self { store, collector, scan_time, merge_history, .. } = self;
+        let Self { store, chunks, collector, scan_time, merge_history, .. } = self;
         snapshots.push(SiteSnapshot::create(&store.router, store.site).await?);
         // Replaced versions normally stay until the sites have fetched the newer data, for which a full site has no room.
         let needs_space = poll.needs_space() && store.attachments.exchange_operations().await;
@@ -119,7 +125,7 @@ impl ContentCollector {
                 let unmerged = UnmergedOperations::load(store, snapshot, !needs_space).await?;
                 let aged = find_aged_merges(store, merge_history, &unmerged.merged);
                 let fallbacks = match needs_space && poll.has_full_disk() {
-                    true => Some(NeededFallbacks::load(store, snapshot, &unmerged.complete, aged).await?),
+                    true => Some(NeededFallbacks::load(store, chunks, snapshot, &unmerged.complete, aged).await?),
                     false => None,
                 };
                 sources.push(Source { snapshot, unmerged, fallbacks });
@@ -232,5 +238,9 @@ impl References for SiteReferences<'_> {
         }
         *self.scan_time += self.store.router.runtime.get_monotonic_time() - start;
         Ok(Some(batch))
+    }
+
+    async fn update_peer_leases(&mut self, listed: &PeerLeases) -> Result<Vec<Subtree>, RoundError> {
+        Ok(update_peer_leases(self.store, listed).await?)
     }
 }

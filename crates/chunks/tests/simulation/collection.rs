@@ -6,7 +6,8 @@ use std::time::Duration;
 
 use futures_util::future::{join_all, select};
 use pandofs_chunks::{
-    ChunkClient, ChunkError, ChunkOptions, Collector, FileEditor, Manifest, ReferenceBatch, References,
+    ChunkClient, ChunkError, ChunkOptions, Collector, FileEditor, Manifest, PeerLeases, ReferenceBatch, References,
+    Subtree,
 };
 use pandofs_runtime_sim::{LinkConditions, Simulation};
 use pandofs_transport::{NodeId, SiteId};
@@ -33,6 +34,10 @@ impl References for Snapshot {
     async fn scan_manifests(&mut self) -> Result<Option<ReferenceBatch>, ChunkError> {
         let (complete_manifests, manifests) = self.manifests.iter().cloned().partition(|_| self.is_complete);
         Ok((!std::mem::replace(&mut self.is_scanned, true)).then_some(ReferenceBatch { manifests, complete_manifests }))
+    }
+
+    async fn update_peer_leases(&mut self, listed: &PeerLeases) -> Result<Vec<Subtree>, ChunkError> {
+        Ok(listed.values().flatten().flatten().copied().collect())
     }
 }
 

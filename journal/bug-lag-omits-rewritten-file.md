@@ -16,9 +16,7 @@ whole, or for the 30 s after which retirement also accepts an absent file. So a 
 Failed attempts: ending an expired lifetime at the end of the shard's inbox kept an idle site in the lag, because it never merges that far. Reporting a position as
 soon as the deleted version had arrived failed the test of `cp f f.1; rm f`, so that gap remains.
 
-**Open.** A `sync` that starts within the rewrite saves the absent file or the fragment, as on a local disk, and ends the lifetime
-(`sync_within_rewrite_skips_version`, an expected failure). Fetching the deleted version for it contradicts
-`sync_does_not_wait_for_a_later_file_because_of_an_earlier_deletion`. Separate positions for `sync` and for the lag were not tried.
+A `sync` that started within the rewrite still [ended the lifetime](bug-sync-within-rewrite.md).
 
 **Cost.** Temporary files cross the link, for up to 30 s each. The first version caused two regressions: [one](bug-scratch-files-delay-live-data.md) of the lag, and
 [one](bug-second-sync-passes-with-fragment.md) of `sync`.

@@ -11,7 +11,9 @@ Found by a model tester.
 because a running transfer kept its highest priority. It now arrives within 10 s.
 
 **Open.** Each barrier waits 30 s to learn that no rewrite follows, so the lag is 33 to 64 s, and the case allows 60 s. Not waiting would bring back the lag's
-omission of a rewritten file. Overlapping barriers were not tried.
+omission of a rewritten file. Overlapping barriers, one every 15 s while the fetched position was 15 to 40 s old, passed the case with a lag of at most 47 s.
+They were undone: a barrier then fell within the rewrite of a single checkpoint, and `lag_omits_file_of_recreated_directory` lost both versions outside the reported lag.
+They are safe only once a shard [sees every rewrite](bug-sync-within-rewrite.md).
 
 **Cost.** One more decoding of each operation while a deleted version is pending.
 

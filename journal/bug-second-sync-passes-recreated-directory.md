@@ -1,9 +1,26 @@
-# A second `sync` succeeds with only a fragment of a rewritten file
+# A second `sync` succeeded with only a fragment of a rewritten file
 
 Found by a model tester.
 
-- **Symptom.** After the loss of the origin, the fragment remains and retirement reports nothing. `6a7dccf` passes, and 0.2.0 fails too.
-- **Cause.** By reading, a rewrite in a recreated directory or on another shard is not connected to the version that it replaces.
-- **Fix.** Open, and not tried yet.
-- **Cost.** None.
-- **Test.** `tests/cases/second_sync_passes_recreated_directory.py`, which is expected to fail.
+**Symptom.** After the loss of the origin, the fragment remained and retirement reported nothing.
+
+**Cause.** Only the oldest `sync` was known to the target. For a later one, a deleted version was skipped after 30 s unless its shard saw a rewrite.
+It sees none in a recreated directory or on another shard.
+
+**Fix.** A `sync` no longer depends on recognizing a rewrite. The 30 s do not pass for anything that was deleted or truncated after the start of a waiting call
+(`AgeTracker`). That needs only the oldest position, and covers every later call and every successor of its versions. A position counts for 30 s after its
+last report, so a failover or a short pause of the caller does not end it.
+
+That rule alone made overlapping calls ship every temporary file: ten calls 10 s apart took up to 246 s in the simulator, on a link outrun 5.6 times. So the four oldest
+calls get their own positions, and each then took 31 s. With several positions in one file, a plan fetched all before it completed any, and calls timed
+out. A plan now ends at the first.
+
+Rejected on paper: a position for every call. `overlapping_syncs_fill_link` would ship 60 versions in 204 s.
+
+**Cost.** From the fifth overlapping call on, temporary files that outrun the link make calls slower without a bound (126 s for the sixth to tenth of ten, measured with five positions). A call
+fails if a full origin has freed a version that it needs. The gossip carries up to four positions for each site.
+
+**Limit.** A caller that does not reach its site for over 36 s has only the guarantee of the lag.
+
+**Tests.** `a_later_sync_keeps_its_version_whatever_shard_or_directory_has_the_rewrite`, `overlapping_syncs_end_beside_temporary_files_and_renames_that_outrun_the_link`;
+the cases `second_sync_passes_recreated_directory` and `random_rewrites_survive_overlapping_syncs`.

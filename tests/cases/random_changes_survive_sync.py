@@ -105,4 +105,5 @@ def check_survival(work_directory: Path) -> Result:
     return Result(not wrong_names and lost_count == 0, summary)
 
 
-run_case(check_survival)
+if __name__ == "__main__":
+    run_case(check_survival)

@@ -7,4 +7,4 @@ import runpy
 from pathlib import Path
 
 os.environ.update(SEED="15", KEEPS_DELETIONS="1")
-runpy.run_path(str(Path(__file__).with_name("random_changes_survive_sync.py")))
+runpy.run_path(str(Path(__file__).with_name("random_changes_survive_sync.py")), run_name="__main__")

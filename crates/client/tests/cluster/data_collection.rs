@@ -61,7 +61,7 @@ fn a_cut_off_site_skips_replaced_versions_and_finds_the_data_that_it_revives() {
         }
         fixture.cluster.wait_for_replication().await;
         fixture.cluster.simulation.cut_link(AUSTIN, MUNICH);
-        for content in [&fixture.generate_bytes(8 * MIB), &contents[2]] {
+        for content in [&fixture.generate_bytes(8 * MIB), &fixture.generate_bytes(2 * MIB), &contents[2]] {
             austin.write_file(b"a", content).await.unwrap();
         }
         austin.write_file(b"b", &contents[3]).await.unwrap();
@@ -75,7 +75,8 @@ fn a_cut_off_site_skips_replaced_versions_and_finds_the_data_that_it_revives() {
         fixture.cluster.simulation.heal_network();
         fixture.cluster.wait_for_replication().await;
         let status = fixture.create_chunk_client(MUNICH).get_node_status(NodeId { site: MUNICH, index: 0 }).await;
-        assert_eq!(status.unwrap().counters.written_bytes as usize / MIB, contents.len());
+        // The last version of `a` can be a fragment, so munich also fetches its predecessor of 2 MiB.
+        assert_eq!(status.unwrap().counters.written_bytes as usize / MIB, contents.len() + 2);
         for site in [MUNICH, AUSTIN] {
             assert!(fixture.measure_collected_mib(site).await.iter().all(|&mib| mib <= 3));
         }

@@ -231,20 +231,29 @@ fn a_handle_reads_a_deleted_file_that_its_site_never_fetched() {
 
 #[test]
 fn a_full_origin_keeps_what_a_handle_at_a_cut_off_site_lacks() {
-    run_test(20, async |fixture| {
-        let (simulation, austin) = (&fixture.cluster.simulation, fixture.create_client(AUSTIN));
-        let content = fixture.start_transfer().await;
-        let file = open_path(&fixture.create_client(MUNICH), "f", OpenOptions::READ_WRITE).await;
-        austin.write_file(b"f", b"").await.unwrap();
-        fixture.sync_austin().await;
-        fixture.measure_collected_mib(AUSTIN).await;
-        simulation.cut_link(AUSTIN, MUNICH);
-        fixture.set_capacity(AUSTIN, 4 << 20);
-        austin.write_file(b"other", &fixture.generate_bytes(MIB)).await.unwrap_err();
-        fixture.measure_collected_mib(AUSTIN).await;
-        simulation.heal_network();
-        assert!(read_whole_file(&file).await == content);
-    });
+    for should_restart in [false, true] {
+        run_test(20, async |fixture| {
+            let (simulation, austin) = (&fixture.cluster.simulation, fixture.create_client(AUSTIN));
+            let content = fixture.start_transfer().await;
+            let file = open_path(&fixture.create_client(MUNICH), "f", OpenOptions::READ_WRITE).await;
+            // A site with space would fetch the truncated version.
+            fixture.set_capacity(MUNICH, 1 << 20);
+            austin.write_file(b"f", b"").await.unwrap();
+            fixture.sync_austin().await;
+            fixture.set_capacity(MUNICH, 1 << 30);
+            fixture.measure_collected_mib(AUSTIN).await;
+            simulation.cut_link(AUSTIN, MUNICH);
+            if should_restart {
+                fixture.cluster.layout.list_nodes(AUSTIN).for_each(|node| fixture.cluster.restart_node(node));
+                simulation.sleep(Duration::from_secs(10)).await;
+            }
+            fixture.set_capacity(AUSTIN, 4 << 20);
+            austin.write_file(b"other", &fixture.generate_bytes(MIB)).await.unwrap_err();
+            fixture.measure_collected_mib(AUSTIN).await;
+            simulation.heal_network();
+            assert!(read_whole_file(&file).await == content, "{should_restart}");
+        });
+    }
 }
 
 #[test]
@@ -306,6 +315,28 @@ fn a_full_site_keeps_the_earlier_content_of_a_file_that_it_cannot_fetch() {
             cluster.simulation.sleep(TIMEOUT).await;
             fixture.destroy_austin().await;
             assert!(fixture.create_client(MUNICH).read_file(b"f").await.unwrap() == content, "{method:?}");
+        });
+    }
+}
+
+#[test]
+fn a_full_site_frees_a_deleted_file_only_if_that_makes_room() {
+    for (input_bytes, makes_room) in [(MIB, false), (3 * FILE_BYTES, true)] {
+        run_test(25, async |fixture| {
+            let (cluster, austin, munich) =
+                (&fixture.cluster, fixture.create_client(AUSTIN), fixture.create_client(MUNICH));
+            let content = fixture.generate_bytes(input_bytes);
+            fixture.set_capacity(MUNICH, (input_bytes + 4 * MIB) as u64);
+            austin.write_file(b"input", &content).await.unwrap();
+            cluster.wait_for_replication().await;
+            austin.write_file(b"input.gz", &fixture.generate_bytes(3 * FILE_BYTES)).await.unwrap();
+            austin.remove_file(Inode::ROOT, b"input").await.unwrap();
+            cluster.simulation.sleep(TIMEOUT).await;
+            assert_eq!(fixture.get_data_age().await.is_zero(), makes_room);
+            if !makes_room {
+                fixture.destroy_austin().await;
+                assert!(munich.read_file(b"lost+found-austin/input").await.unwrap() == content);
+            }
         });
     }
 }
@@ -436,10 +467,10 @@ fn an_added_site_fetches_a_conflict_copy_whose_file_changes_during_the_import() 
 }
 
 #[test]
-fn sync_does_not_wait_for_a_later_file_because_of_an_earlier_deletion() {
+fn sync_within_a_rewrite_waits_for_the_deleted_version_and_not_for_the_later_one() {
     run_test(11, async |fixture| {
         let (simulation, austin) = (&fixture.cluster.simulation, fixture.create_client(AUSTIN));
-        fixture.start_transfer().await;
+        let content = fixture.start_transfer().await;
         austin.remove_file(Inode::ROOT, b"f").await.unwrap();
         let write_later_file = async {
             simulation.sleep(Duration::from_millis(500)).await;
@@ -447,7 +478,23 @@ fn sync_does_not_wait_for_a_later_file_because_of_an_earlier_deletion() {
         };
         let start = simulation.get_time();
         join(fixture.sync_austin(), write_later_file).await;
-        assert!(simulation.get_time() - start < Duration::from_secs(10));
+        assert!(simulation.get_time() - start < Duration::from_secs(20));
+        fixture.destroy_austin().await;
+        assert!(fixture.create_client(MUNICH).read_file(b"f").await.unwrap() == content);
+    });
+}
+
+#[test]
+fn the_time_of_a_sync_within_a_rewrite_does_not_count_toward_the_retention_of_the_deleted_version() {
+    run_test(26, async |fixture| {
+        let (simulation, austin) = (&fixture.cluster.simulation, fixture.create_client(AUSTIN));
+        let content = fixture.start_transfer().await;
+        austin.remove_file(Inode::ROOT, b"f").await.unwrap();
+        fixture.sync_austin().await;
+        simulation.sleep(Duration::from_secs(25)).await;
+        fixture.start_transfer().await;
+        fixture.destroy_austin().await;
+        assert!(fixture.create_client(MUNICH).read_file(b"f").await.unwrap() == content);
     });
 }
 
@@ -601,4 +648,65 @@ fn a_version_whose_rewrite_has_started_is_fetched_however_long_that_takes() {
             assert!(get_received_bytes(&fixture).await >= 4 * FILE_BYTES as u64, "{method:?}");
         });
     }
+}
+
+#[test]
+fn a_later_sync_keeps_its_version_whatever_shard_or_directory_has_the_rewrite() {
+    for (is_renamed_over, restarts_origin) in [(false, false), (true, false), (false, true)] {
+        run_test(23, async |fixture| {
+            let (cluster, austin) = (&fixture.cluster, fixture.create_client(AUSTIN));
+            let (simulation, mut content) = (&cluster.simulation, fixture.generate_bytes(FILE_BYTES));
+            simulation.set_wan_bandwidth(Some(LINK_MBIT));
+            austin.write_file(b"backlog", &fixture.generate_bytes(4 * FILE_BYTES)).await.unwrap();
+            let run_job = async {
+                simulation.sleep(Duration::from_secs(2)).await;
+                let directory = austin.create_directories(b"out", 0o755).await.unwrap();
+                austin.write_file(b"out/f", &content).await.unwrap();
+                let rewrite_file = async {
+                    simulation.sleep(Duration::from_secs(1)).await;
+                    if is_renamed_over {
+                        content = fixture.generate_bytes(FILE_BYTES);
+                        austin.write_file(b"tmp", &content).await.unwrap();
+                        rename_path(&austin, "tmp", "out/f").await;
+                        simulation.sleep(Duration::from_secs(5)).await;
+                    }
+                    austin.remove_file(directory, b"f").await.unwrap();
+                    austin.remove_directory(Inode::ROOT, b"out").await.unwrap();
+                    austin.create_directories(b"out", 0o755).await.unwrap();
+                    austin.write_file(b"out/f", b"fragment").await.unwrap();
+                    if restarts_origin {
+                        simulation.sleep(Duration::from_secs(35)).await;
+                        cluster.layout.list_nodes(AUSTIN).for_each(|node| cluster.restart_node(node));
+                    }
+                };
+                join(fixture.sync_austin(), rewrite_file).await;
+            };
+            join(fixture.sync_austin(), run_job).await;
+            let received_bytes = get_received_bytes(&fixture).await;
+            assert!(received_bytes >= 5 * FILE_BYTES as u64, "{is_renamed_over} {restarts_origin}: {received_bytes}");
+        });
+    }
+}
+
+#[test]
+fn overlapping_syncs_end_beside_temporary_files_and_renames_that_outrun_the_link() {
+    run_test(24, async |fixture| {
+        let (simulation, austin) = (&fixture.cluster.simulation, fixture.create_client(AUSTIN));
+        simulation.set_wan_bandwidth(Some(LINK_MBIT));
+        let write_files = pin!(async {
+            for index in 0u32.. {
+                austin.write_file(index.to_string().as_bytes(), &fixture.generate_bytes(MIB)).await.unwrap();
+                if index > 0 {
+                    austin.remove_file(Inode::ROOT, (index - 1).to_string().as_bytes()).await.unwrap();
+                }
+                SaveMethod::Rename.save_file(&austin, &fixture.generate_bytes(MIB)).await;
+                simulation.sleep(Duration::from_millis(600)).await;
+            }
+        });
+        let run_sync = async |index: u32| {
+            simulation.sleep(index * 3 * SAVE_INTERVAL).await;
+            fixture.sync_austin().await;
+        };
+        select(pin!(join_all((1..=8).map(run_sync))), write_files).await;
+    });
 }

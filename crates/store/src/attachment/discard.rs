@@ -20,7 +20,7 @@ enum FetchReason {
     Deletion,
     /// Like `Deletion`, but it is needed.
     Rewrite,
-    /// It was current at the awaited position.
+    /// A waiting `sync` needs it.
     Sync,
     /// Its lifetime contains a barrier, its rewrite outlasts the retention time, or the scan has yet to find its replacement.
     Barrier,
@@ -45,6 +45,17 @@ impl DiscardedVersions {
 
     pub fn has_only_deletions(&self) -> bool {
         self.imported.is_empty() && self.fetched.iter().all(|(_, reason, _)| *reason == FetchReason::Deletion)
+    }
+
+    /// The timestamp of the first version that is fetched for an exempt position.
+    pub fn find_first_exempt(&self) -> Option<u64> {
+        let is_exempt = |reason| matches!(reason, FetchReason::Sync | FetchReason::Barrier);
+        self.fetched.iter().find(|(_, reason, _)| is_exempt(*reason)).map(|(version, ..)| version.timestamp)
+    }
+
+    /// Leaves the versions after the timestamp `through` to a later plan. Their gaps stay, so that it skips the same ones.
+    pub fn defer_later_versions(&mut self, through: u64) {
+        self.fetched.retain(|(version, ..)| version.timestamp <= through);
     }
 
     pub fn list_fetched_versions(&self) -> impl Iterator<Item = &NeededVersion> + Clone {
@@ -76,32 +87,36 @@ impl Fetcher {
         let is_scan_complete = queue.lifetimes.scanned >= last_item.min(self.leader.streams.get_usable(self.origin));
         let needed_bytes = needed.iter().map(|version| version.byte_count).max().unwrap_or(0);
         let gaps = self.get_progress().gaps.borrow();
+        // A `sync` that this shard has passed can be in a gap, and then waits for the barrier. This only selects the priority.
+        let is_sync_in_gap = gaps.has_sync_start(0..self.get_progress().complete.get().saturating_add(1));
         for item in entry.items.iter().filter(|item| self.imported < item.timestamp && item.timestamp <= through) {
             let start = item.timestamp;
             if needed.iter().any(|version| (version.writer, version.timestamp) == (self.origin, start)) {
                 continue;
             }
-            let Lifetime { replaced_at, mut end, is_expired, mut is_rewritten, .. } =
+            let Lifetime { replaced_at, mut end, is_expired, is_rewritten, .. } =
                 queue.lifetimes.find_lifetime((id, start)).unwrap_or_default();
             // Another site that has replaced it can have relied on all writes of the origin up to `gap_end`.
             let (is_replaced_by_origin, replaced_by) =
                 (replaced_at.is_some() || !is_scan_complete, replaced_at.unwrap_or(gap_end));
-            // Another shard can have rewritten its path, so the gap ends this early only for a barrier.
-            let is_deletion_final =
-                is_expired && !is_rewritten && end.is_some_and(|end| gaps.has_barrier(&(replaced_by..end)));
-            if is_deletion_final || gaps.awaited_position >= Some(replaced_by) {
-                (end, is_rewritten) = (Some(replaced_by), false);
+            // Another shard can have rewritten its path, so the gap ends this early only for an exempt position.
+            if is_expired && !is_rewritten && end.is_some_and(|end| gaps.has_exempt_position(replaced_by..end)) {
+                end = Some(replaced_by);
             }
             let has_substitute = !queue.lifetimes.is_removed((id, start))
                 && item.byte_count <= needed_bytes.saturating_mul(MAX_SHRINK_FACTOR);
             let gap = start..if has_substitute { start } else { end.unwrap_or(gap_end) };
-            let is_awaited = gaps.awaited_position.is_some_and(|position| (start..replaced_by).contains(&position));
+            let is_awaited = gaps.has_awaited_position(start..replaced_by.max(gap.end));
+            let is_pinned = end.is_none() && gaps.has_sync_start(0..replaced_by);
             let reason = if self.get_final_cut().is_some() {
                 None
             } else if replaced_at.is_some() && end.is_none() {
-                let is_needed = is_rewritten || gaps.has_exempt_position(start..replaced_by);
+                let is_needed = is_rewritten
+                    || gaps.has_barrier(&(start..replaced_by))
+                    || gaps.has_sync_start(start..replaced_by)
+                    || is_pinned && is_sync_in_gap && gaps.has_barrier(&(start..u64::MAX));
                 Some(if is_needed { FetchReason::Rewrite } else { FetchReason::Deletion })
-            } else if is_replaced_by_origin && is_awaited {
+            } else if is_replaced_by_origin && (is_awaited || is_pinned) {
                 Some(FetchReason::Sync)
             } else {
                 (gaps.has_barrier(&gap) || is_expired && is_rewritten || is_replaced_by_origin && end.is_none())
@@ -126,7 +141,8 @@ impl Fetcher {
         for item in queue.get_entry(key).items.iter().take_while(|item| item.timestamp <= through) {
             if let Some(Lifetime { start, replaced_at: Some(replaced_at), end: None, .. }) =
                 queue.lifetimes.find_lifetime((id, item.timestamp))
-                && !gaps.has_exempt_position(start..replaced_at)
+                && !gaps.has_barrier(&(start..replaced_at))
+                && !gaps.has_sync_start(0..replaced_at)
             {
                 gaps.add_gap(start..replaced_at);
             }

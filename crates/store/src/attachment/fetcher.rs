@@ -55,6 +55,7 @@ impl SizeClass {
 }
 
 /// What completes the items of an entry up to the timestamp `through`.
+#[derive(Default)]
 struct Plan {
     through: u64,
     versions: Vec<NeededVersion>,
@@ -331,8 +332,18 @@ impl Fetcher {
         let is_retired = |site| self.leader.streams.directive.borrow().retirements.get_final_cut(site).is_some();
         let can_be_lost = |writer| is_retired(writer) || is_retired(self.origin);
         let needs = self.data.list_needs(&self.leader.table, id, &related_ids, &can_be_lost);
-        let discarded = self.find_discarded_versions(id, &queue, through, &needs);
+        let mut discarded = self.find_discarded_versions(id, &queue, through, &needs);
         queue.retain_related_ids(key, through, &needs.related_ids);
+        // What precedes a truncation does not depend on the later versions, so an exempt position need not wait for those.
+        if let Some(through) = discarded.find_first_exempt()
+            && first_timestamp > self.imported
+            && through < last_timestamp
+            && queue.lifetimes.is_removed((id, through))
+            && needs.versions.iter().all(|version| version.writer == self.origin && version.timestamp > through)
+        {
+            discarded.defer_later_versions(through);
+            return Some(Plan { through, discarded, ..Plan::default() });
+        }
 
         let is_last = |version: &NeededVersion| {
             (version.writer, version.timestamp) == (self.origin, last_timestamp)

@@ -5,7 +5,7 @@
 //!
 //! If files are replaced faster than they arrive, the gaps overlap for ever. The topology leader then chooses a *barrier*: a
 //! position that no further gap may contain. The shards fetch such a version instead of skipping it; its origin keeps it.
-//! They do the same for the position of the oldest waiting `sync`. Later calls share a barrier.
+//! They do the same for the positions of the oldest waiting `sync` calls. A later call whose position is in a gap waits for a barrier.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -24,6 +24,11 @@ const BARRIER_MARGIN: Duration = Duration::from_millis(250);
 /// Lets a new topology leader, here or at the origin, learn the position for which a `sync` waits.
 pub(super) const AWAITED_POSITION_DELAY: Duration = Duration::from_secs(4);
 
+/// Those of `positions` that are paired with `site`.
+pub(crate) fn list_positions(positions: &[(SiteId, u64)], site: SiteId) -> impl Iterator<Item = u64> {
+    positions.iter().filter(move |(each, _)| *each == site).map(|(_, position)| *position)
+}
+
 /// The gaps of one shard in the log of one origin.
 #[derive(Default)]
 pub(super) struct Gaps {
@@ -34,10 +39,8 @@ pub(super) struct Gaps {
     inherited_barrier: Option<u64>,
     /// The barriers and awaited positions of the sites that get the data only through this one.
     pub relayed_barriers: Vec<u64>,
-    /// That of the oldest waiting `sync`.
-    pub awaited_position: Option<u64>,
-    /// Since when the polls lack that position.
-    withdrawn_at: Option<Duration>,
+    /// Those of the oldest waiting `sync` calls, each with the time of the last poll that had it.
+    awaited_positions: BTreeMap<u64, Duration>,
 }
 
 impl Gaps {
@@ -47,22 +50,28 @@ impl Gaps {
         self.barrier = if self.inherited_barrier == Some(barrier) { 0 } else { barrier };
     }
 
-    /// `awaited_position` is 0 if no `sync` waits.
-    pub fn follow_sync(&mut self, complete: u64, awaited_position: u64, now: Duration) {
-        let reported = (awaited_position > complete).then_some(awaited_position);
-        let is_withdrawn =
-            self.awaited_position.is_some_and(|known| known > complete && reported.is_none_or(|each| each > known));
-        if !is_withdrawn || now >= *self.withdrawn_at.get_or_insert(now) + AWAITED_POSITION_DELAY {
-            (self.awaited_position, self.withdrawn_at) = (reported, None);
-        }
+    pub fn follow_syncs(&mut self, complete: u64, positions: impl Iterator<Item = u64>, now: Duration) {
+        self.awaited_positions.extend(positions.map(|position| (position, now)));
+        self.awaited_positions
+            .retain(|&position, polled_at| position > complete && now < *polled_at + AWAITED_POSITION_DELAY);
     }
 
     pub fn has_barrier(&self, range: &Range<u64>) -> bool {
         self.relayed_barriers.iter().chain([&self.barrier]).any(|position| range.contains(position))
     }
 
+    pub fn has_sync_start(&self, range: Range<u64>) -> bool {
+        self.awaited_positions.keys().any(|position| range.contains(position))
+    }
+
+    /// Ignores a position that is already in a gap, because the site cannot report it.
+    pub fn has_awaited_position(&self, range: Range<u64>) -> bool {
+        let is_in_gap = |position| self.ranges.iter().any(|gap| gap.contains(position));
+        self.awaited_positions.keys().any(|position| range.contains(position) && !is_in_gap(position))
+    }
+
     pub fn has_exempt_position(&self, range: Range<u64>) -> bool {
-        self.has_barrier(&range) || self.awaited_position.is_some_and(|position| range.contains(&position))
+        self.has_barrier(&range) || self.has_awaited_position(range)
     }
 
     pub fn add_gap(&mut self, mut gap: Range<u64>) {

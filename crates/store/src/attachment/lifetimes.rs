@@ -3,9 +3,12 @@
 //! It ends when an edit or a rename replaces the version. A deletion or truncation can instead be the first step of a rewrite,
 //! and neither the absent file nor a fragment is a substitute. Such a version is *discarded*, and its lifetime ends only:
 //!
-//! - at the next version of its path that is known to be whole, because it was discarded too;
-//! - [`crate::StoreOptions::retention_time`] later, unless a rewrite has started and the version can be fetched;
-//! - or where it was discarded, if every waiting `sync` started after that.
+//! - at the next version of its path that is final, because it was discarded too;
+//! - or when it *expires*, [`crate::StoreOptions::retention_time`] later. It is still fetched if a rewrite has started.
+//!
+//! A shard sees only some rewrites, so no `sync` relies on that: nothing expires that was discarded after the start of a waiting
+//! one (see [`super::AgeTracker`]). Whatever position ends it, the site holds each version that was current at its start, or a
+//! successor through edits, renames and final versions.
 
 use std::collections::VecDeque;
 

@@ -9,7 +9,7 @@ use pandofs_transport::SiteId;
 use tokio::sync::Notify;
 
 use super::fetcher::SIZE_CLASSES;
-use super::gaps::Gaps;
+use super::gaps::{Gaps, list_positions};
 use super::queue::Queue;
 use crate::merge::poll::Directive;
 
@@ -25,7 +25,7 @@ pub(crate) struct AttachmentProgress {
     pub(super) queues: [Rc<RefCell<Queue>>; SIZE_CLASSES.len()],
     /// The site has merged the log up to here, as of the last poll.
     pub(super) merged: Cell<u64>,
-    /// It had merged the log up to here one retention time ago.
+    /// It had merged the log up to here one retention time ago, and no waiting `sync` started earlier.
     pub(super) aged: Cell<u64>,
     /// Operations up to here have displaced data that was skipped for that reason.
     pub(super) skipped: Cell<u64>,
@@ -43,9 +43,8 @@ impl AttachmentProgress {
         let (merged, complete) = (directive.merged.get(origin), directive.complete.get(origin));
         self.raise_complete(complete);
         self.gaps.borrow_mut().follow_site(complete, directive.barriers.get(origin));
-        self.gaps.borrow_mut().follow_sync(complete, directive.awaited.get(origin), now);
-        let relayed_barriers = directive.relayed_barriers.iter().filter(|(site, _)| *site == origin);
-        self.gaps.borrow_mut().relayed_barriers = relayed_barriers.map(|(_, position)| *position).collect();
+        self.gaps.borrow_mut().follow_syncs(complete, list_positions(&directive.awaited, origin), now);
+        self.gaps.borrow_mut().relayed_barriers = list_positions(&directive.relayed_barriers, origin).collect();
         if directive.aged.get(origin) > self.aged.get() {
             self.aged.set(directive.aged.get(origin));
             self.scan_unblocked.notify_one();

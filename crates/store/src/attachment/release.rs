@@ -6,7 +6,7 @@
 //! count as held: the interval starts again at that displacement.
 //!
 //! Timestamps jump and stand still when a wall clock is set. So the intervals are measured with this node's monotonic clock,
-//! from the merge of the displacement to the origin's report of the later writes, and only while it reports them.
+//! from when the displacement left the lag to the origin's report of the later writes, and only while it reports them.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
@@ -15,6 +15,7 @@ use std::time::Duration;
 use pandofs_transport::SiteId;
 use serde::{Deserialize, Serialize};
 
+use super::list_positions;
 use crate::VersionVector;
 use crate::shard::leader::Leader;
 use pandofs_progress::SitePosition;
@@ -51,7 +52,8 @@ struct Sample {
     contact_time: Duration,
     /// Of the origin to which the sample belongs, including what that has reported but not yet sent.
     received: u64,
-    merged: VersionVector,
+    /// The site's complete positions for a [`ReleaseTracker`], and its merged ones for an [`AgeTracker`].
+    positions: VersionVector,
 }
 
 /// The site's positions while one origin was reachable.
@@ -64,10 +66,10 @@ struct OriginHistory {
 }
 
 impl OriginHistory {
-    fn record_contact(&mut self, elapsed: Duration, received: u64, complete: u64, merged: &VersionVector) {
+    fn record_contact(&mut self, elapsed: Duration, received: u64, complete: u64, positions: &VersionVector) {
         (self.contact_time, self.complete) = (self.contact_time + elapsed, complete);
         if self.samples.back().is_none_or(|last| last.contact_time + SAMPLE_INTERVAL <= self.contact_time) {
-            self.samples.push_back(Sample { contact_time: self.contact_time, received, merged: merged.clone() });
+            self.samples.push_back(Sample { contact_time: self.contact_time, received, positions: positions.clone() });
             self.samples.drain(..self.find_settled_index(MAX_RETENTION_TIME).unwrap_or(0));
         }
     }
@@ -80,7 +82,7 @@ impl OriginHistory {
     }
 
     fn find_settled_merges(&self, retention_time: Duration) -> VersionVector {
-        self.find_settled_index(retention_time).map(|index| self.samples[index].merged.clone()).unwrap_or_default()
+        self.find_settled_index(retention_time).map(|index| self.samples[index].positions.clone()).unwrap_or_default()
     }
 }
 
@@ -113,9 +115,9 @@ impl ReleaseTracker {
             let (history, through) = (self.histories.entry(origin).or_default(), complete.get(origin));
             let is_silent = position.silent_sites.contains(&origin);
             if position.retirements.is_recovered(origin, through) {
-                history.record_contact(elapsed, received.get(origin), u64::MAX, merged);
+                history.record_contact(elapsed, received.get(origin), u64::MAX, complete);
             } else if let Some(&published) = published.get(&origin).filter(|_| !is_silent) {
-                history.record_contact(elapsed, received.get(origin).max(published), through, merged);
+                history.record_contact(elapsed, received.get(origin).max(published), through, complete);
             }
             let mut settled = history.find_settled_merges(retention_time);
             let has_gap = settled.get(origin) < skipped.get(origin).min(through);
@@ -136,24 +138,33 @@ impl ReleaseTracker {
 #[derive(Default)]
 pub(crate) struct AgeTracker {
     histories: BTreeMap<SiteId, OriginHistory>,
+    /// For each origin, the positions for which a `sync` can be waiting, and the contact time of the last report of each.
+    pins: BTreeMap<SiteId, BTreeMap<u64, Duration>>,
     updated_at: Option<Duration>,
 }
 
 impl AgeTracker {
     /// For each of `reachable_origins`, the position that the site had merged `retention_time` before the origin
     /// reported the last timestamp that is merged now.
+    ///
+    /// The result never exceeds the position of a waiting `sync`, the oldest of which are in `awaited`. A position that the site
+    /// has not reached counts for `retention_time` after its last report, because a failover interrupts the reports.
     pub fn compute_aged(
         &mut self,
         now: Duration,
         retention_time: Duration,
         reachable_origins: impl Iterator<Item = (SiteId, u64)>,
-        merged: &VersionVector,
+        SitePosition { merged, complete, .. }: &SitePosition,
+        awaited: &[(SiteId, u64)],
     ) -> VersionVector {
         let elapsed = measure_interval(&mut self.updated_at, now);
         let compute_position = |(origin, published)| {
             let history = self.histories.entry(origin).or_default();
             history.record_contact(elapsed, published, merged.get(origin), merged);
-            (origin, history.find_settled_merges(retention_time).get(origin))
+            let (pins, contact_time) = (self.pins.entry(origin).or_default(), history.contact_time);
+            pins.retain(|&pin, reported_at| pin > complete.get(origin) && contact_time < *reported_at + retention_time);
+            pins.extend(list_positions(awaited, origin).map(|pin| (pin, contact_time)));
+            (origin, pins.keys().copied().fold(history.find_settled_merges(retention_time).get(origin), u64::min))
         };
         reachable_origins.map(compute_position).collect()
     }

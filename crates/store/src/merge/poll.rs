@@ -40,11 +40,11 @@ pub(crate) struct Directive {
     pub complete: VersionVector,
     /// The shards skip no data that was current at these positions.
     pub barriers: VersionVector,
-    /// Nor at these, for which the oldest `sync` of each origin waits.
-    pub awaited: VersionVector,
+    /// Nor at these, for which the oldest `sync` calls of each origin wait.
+    pub awaited: Vec<(SiteId, u64)>,
     /// Nor at those of the sites that do not hear an origin.
     pub relayed_barriers: Vec<(SiteId, u64)>,
-    /// What the site had merged one retention time ago.
+    /// What the site had merged one retention time ago, up to the start of any waiting `sync`.
     pub aged: VersionVector,
     pub damaged_ids: Vec<u64>,
     /// The data that operations up to here have displaced may be freed.

@@ -9,6 +9,7 @@ use pandofs_transport::{Service, ShardId, SiteId};
 use serde::{Deserialize, Serialize};
 
 use super::Replication;
+use crate::attachment::list_positions;
 use crate::merge::job::Epoch;
 use crate::replication::continuity::StreamPosition;
 use crate::replication::stability::Announcement;
@@ -25,6 +26,8 @@ const CALL_TIMEOUT: Duration = Duration::from_secs(1);
 const SILENCE_TIMEOUT: Duration = Duration::from_secs(3);
 const AWAITED_POSITION_TIMEOUT: Duration = Duration::from_secs(6);
 const MAX_AWAITED_POSITION_COUNT: usize = 1024;
+/// For each target. It fetches one set of versions for each, and so would never catch up with many overlapping calls.
+const REPORTED_POSITION_COUNT: usize = 4;
 
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub(crate) struct SiteReport {
@@ -33,8 +36,8 @@ pub(crate) struct SiteReport {
     announcement: Announcement,
     /// Pairs of a silent origin and the site that is asked to relay it.
     relay_requests: Vec<(SiteId, SiteId)>,
-    /// For each other site, the least position of this one for which a `sync` waits there.
-    awaited: VersionVector,
+    /// For each other site, the least positions of this one for which a `sync` waits there.
+    awaited: Vec<(SiteId, u64)>,
     barriers: VersionVector,
     /// At least the timestamp of the last operation. `None` while a shard does not answer.
     published: Option<u64>,
@@ -73,16 +76,18 @@ impl Gossip {
         }
     }
 
-    /// For each origin, the least position for which a `sync` waits at `site`.
-    pub fn list_awaited_positions(&self, site: SiteId) -> VersionVector {
-        self.iterate().map(|(origin, report)| (origin, report.awaited.get(site))).collect()
+    /// For each origin, the least positions for which a `sync` waits at `site`.
+    pub fn list_awaited_positions(&self, site: SiteId) -> Vec<(SiteId, u64)> {
+        self.iterate()
+            .flat_map(|(origin, report)| list_positions(&report.awaited, site).map(move |each| (origin, each)))
+            .collect()
     }
 
-    /// The barrier and the awaited position of `origin` whose versions `target` fetches.
-    pub fn list_exempt_positions(&self, origin: SiteId, target: SiteId) -> impl Iterator<Item = u64> + use<> {
+    /// The barrier and the awaited positions of `origin` whose versions `target` fetches.
+    pub fn list_exempt_positions(&self, origin: SiteId, target: SiteId) -> Vec<u64> {
         let barrier = self.reports.get(target.to_index()).map(|report| report.barriers.get(origin));
-        let awaited = self.reports.get(origin.to_index()).map(|report| report.awaited.get(target));
-        barrier.into_iter().chain(awaited).filter(|&position| position > 0)
+        let awaited = self.reports.get(origin.to_index()).map_or(&[][..], |report| &report.awaited);
+        barrier.into_iter().chain(list_positions(awaited, target)).filter(|&position| position > 0).collect()
     }
 
     /// What each site has published, except those that do not know.
@@ -186,8 +191,11 @@ impl Gossip {
         self.awaited_positions.retain(|&(position, target), expiry| {
             now < *expiry && position > self.reports[target.to_index()].position.complete.get(site)
         });
-        let mut awaited = VersionVector::default();
-        self.awaited_positions.keys().rev().for_each(|&(position, target)| awaited.set(target, position));
+        let list_oldest = |&peer| {
+            let keys = self.awaited_positions.keys().filter(move |(_, target)| *target == peer);
+            keys.take(REPORTED_POSITION_COUNT).map(|&(position, target)| (target, position))
+        };
+        let awaited = Vec::from_iter(peers.iter().flat_map(list_oldest));
         if position != previous.position
             || awaited != previous.awaited
             || self.published != previous.published

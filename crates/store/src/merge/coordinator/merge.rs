@@ -10,6 +10,7 @@ use pandofs_transport::ShardId;
 use super::Coordinator;
 use super::poller::Poll;
 use super::running_job::RunningJob;
+use crate::attachment::list_positions;
 use crate::merge::cut::{Cut, MergeRecord, choose_cut};
 use crate::merge::job::JobTotals;
 use crate::shard::rows::MergeState;
@@ -46,7 +47,9 @@ impl Coordinator {
         let (reports, now) =
             (poll.reports.iter().map(|report| &report.fetches), self.leader.clock.generate_timestamp());
         let catch_up_end = now.saturating_sub(self.merges.shards.options.retention_time.as_nanos() as u64);
+        let awaited = self.poller.directive.borrow().awaited.clone();
         let complete = VersionVector::from_iter(merged.iterate().map(|(origin, merged)| {
+            let catch_up_end = list_positions(&awaited, origin).fold(catch_up_end, u64::min);
             (
                 origin,
                 self.gap_tracker.compute_complete(

@@ -140,8 +140,9 @@ impl Coordinator {
         let origins = published
             .into_iter()
             .filter(|&(origin, _)| origin != shards.site && gossip.is_reachable(shards.site, origin));
+        let awaited = gossip.list_awaited_positions(shards.site);
         self.poller.directive.borrow_mut().aged =
-            self.age_tracker.compute_aged(now, retention_time, origins, &position.merged);
+            self.age_tracker.compute_aged(now, retention_time, origins, &position, &awaited);
     }
 
     /// Runs between two jobs, so that the merged vector covers the site's watermark.

@@ -219,7 +219,7 @@ impl Poller {
             for &origin in &gossip.get_position(peer).silent_sites {
                 directive
                     .relayed_barriers
-                    .extend(gossip.list_exempt_positions(origin, peer).map(|each| (origin, each)));
+                    .extend(gossip.list_exempt_positions(origin, peer).into_iter().map(|each| (origin, each)));
             }
         }
         directive.is_refused = gossip.is_refused(site);

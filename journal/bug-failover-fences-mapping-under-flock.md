@@ -8,4 +8,5 @@ Found by a model tester, as a lead.
   The lock must be newer than the last confirmation of the claim: one that is held for the lifetime of a mapping orders no stores.
 - **Rejected.** Giving no claim for 3 s after a failover would delay each `O_RDWR` open, or fail its `mmap`.
 - **Cost.** None. Stores without such a lock are still fenced, because two mounts cannot share a page.
-- **Test.** `tests/cases/failover_fences_mapping_under_flock.py`.
+- **Test.** `tests/cases/failover_fences_mapping_under_flock.py`. The first fix still fenced a reader with a new shared lock:
+  `failover_fences_mapping_under_shared_lock.py`.

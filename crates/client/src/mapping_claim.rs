@@ -18,7 +18,7 @@ use pandofs_transport::ShardId;
 use crate::dependencies::{ThreadId, Trigger};
 use crate::error::expect_reply;
 use crate::file_state::FileState;
-use crate::{AccessMask, Client, Error, File, Inode, LockRange};
+use crate::{AccessMask, Client, Error, File, FileLock, Inode, LockRange};
 
 /// Most files are closed before this, and cost no watch.
 const WATCH_DELAY: Duration = Duration::from_millis(20);
@@ -60,13 +60,18 @@ impl HeldClaim {
         Self { client: client.clone(), state: Weak::new(), request, session, confirmed_locks: Cell::new(None) }
     }
 
-    /// Whether the whole file has an exclusive lock that is newer than the claim's last confirmation. Such a lock has refreshed
-    /// the pages and its release saves them, so its stores need no claim. An older one can guard a mapping for its whole lifetime.
+    /// The locks of the file, unless one covers only a range or is older than the claim's last confirmation. Such a lock can guard
+    /// a mapping for its whole lifetime. Any other has refreshed the pages, and its release saves them.
+    fn list_ordering_locks(&self) -> Option<Vec<FileLock>> {
+        let locks = self.state.upgrade()?.get_locks();
+        let is_new = locks.get_registration().is_none_or(|current| Some(current) != self.confirmed_locks.get());
+        Some(locks.list_held_locks())
+            .filter(|held| is_new && held.iter().all(|lock| lock.range == LockRange::WHOLE_FILE))
+    }
+
+    /// Whether the stores to a mapping need no claim.
     fn is_replaced_by_lock(&self) -> bool {
-        self.state.upgrade().map(|state| state.get_locks()).is_some_and(|locks| {
-            locks.get_registration() != self.confirmed_locks.get()
-                && locks.list_held_locks().iter().any(|lock| lock.is_exclusive && lock.range == LockRange::WHOLE_FILE)
-        })
+        self.list_ordering_locks().is_some_and(|locks| locks.iter().any(|lock| lock.is_exclusive))
     }
 
     fn get_shard(&self) -> ShardId {
@@ -86,9 +91,7 @@ impl HeldClaim {
 
     async fn restore_claim(self: Rc<Self>) {
         // A lock that is taken after the loss refreshes the pages.
-        let is_locked = self.session.get().is_some()
-            && !self.is_replaced_by_lock()
-            && self.state.upgrade().is_some_and(|state| state.get_locks().get_registration().is_some());
+        let is_locked = self.session.get().is_some() && self.list_ordering_locks().is_none();
         match self.client.send_claim(self.request.get(), ClaimAction::Restore).await {
             Ok(session) => self.session.set(session),
             Err(error) if error.is_not_found() => self.session.set(None),

@@ -26,6 +26,7 @@ use crate::displacements::ignore_inaccessible;
 use crate::error::expect_reply;
 use crate::fallback::{CompleteVersion, Fallback};
 use crate::incomplete_files::{IncompleteFile, SubtreePaths, join_path};
+use crate::replacement::Transfer;
 use crate::{
     AccessMask, AttributeChanges, Attributes, Client, Credentials, Error, FileTime, Inode, NamespaceError, TimeUpdate,
 };
@@ -33,6 +34,8 @@ use crate::{
 pub(crate) const FILE_CONCURRENCY: usize = 32;
 /// The files whose fallbacks are looked up together.
 const BATCH_SIZE: usize = 4096;
+/// The transfers that wait for calls in flight.
+const TRANSFER_CONCURRENCY: usize = 1024;
 const ROUND_INTERVAL: Duration = Duration::from_millis(500);
 const ROUND_TIMEOUT: Duration = Duration::from_secs(10);
 
@@ -71,7 +74,8 @@ struct RecoveryProgress {
 }
 
 /// Follows [`pandofs_progress::retire_sites`], which returned `retirements`. Calls `report` for each file before it
-/// changes it, and returns when all survivors hold all data. Needs an administrator's certificate.
+/// changes it, and again if that has gained a `handle_path`. Returns when all survivors hold all data.
+/// Needs an administrator's certificate.
 ///
 /// Returns the names of the directories in the root that hold what the lost sites displaced after a lost write.
 pub async fn recover_lost_files(
@@ -169,7 +173,12 @@ impl Client {
             self.restore_file(file, fallback, report_once).await
         };
         // An error must not cancel the other files.
-        let results = stream::iter(files.iter().zip(fallbacks)).map(restore_file).buffer_unordered(FILE_CONCURRENCY);
+        let transfers = stream::iter(files.iter().zip(fallbacks)).map(restore_file).buffer_unordered(FILE_CONCURRENCY);
+        let finish_transfer = async |transfer: Result<Option<Transfer>, Error>| match transfer? {
+            Some(transfer) => self.finish_transfer(transfer, &report).await,
+            None => Ok(()),
+        };
+        let results = transfers.map(finish_transfer).buffer_unordered(TRANSFER_CONCURRENCY);
         Ok(results.fold(Ok(()), async |outcome, result| outcome.and(result)).await?)
     }
 
@@ -179,17 +188,17 @@ impl Client {
         file: &IncompleteFile,
         fallback: Fallback,
         report: impl FnOnce(LostFile),
-    ) -> Result<(), Error> {
+    ) -> Result<Option<Transfer>, Error> {
         let IncompleteFile { inode, version: base, size: lost_size, .. } = *file;
         // This can wait for a new leader, so it precedes the check of the version.
         let is_open = fallback.content.is_some() && self.has_open_handles(inode).await?;
         let current = match ignore_inaccessible(self.fetch_file(inode, AccessMask::READ, false).await)? {
             Some(current) if current.content.version == base => current.attributes,
             // A user has overwritten or deleted the file meanwhile.
-            _ => return Ok(()),
+            _ => return Ok(None),
         };
         if current.link_count == 1 && self.has_transferred_links(file).await? {
-            return self.finish_replacement(file, is_open).await;
+            return self.finish_replacement(file, is_open).await.map(|_| None);
         }
         let (mut content, mut alternative_paths) = (NewContent::EMPTY, Vec::new());
         let mut names = list_serial_names(&file.name, format!(".recovered-{inode}"));
@@ -207,23 +216,21 @@ impl Client {
                 replacement = Some(self.create_replacement(file, &complete.version, changes).await?);
             }
         }
-        let (mut handle_path, lost) = (None, file.get_lost_link());
-        if is_open && replacement.is_some() {
-            handle_path = Some(join_path(&self.get_path(lost.parent).await?, &lost.name));
-        }
+        let handle_path = if is_open && replacement.is_some() { Some(self.get_lost_path(file).await?) } else { None };
         let location = self.locate_file(inode).await?;
         let name = self.find_visible_name(inode, &Location::new(location.parent, location.name), &[]).await?;
         let path = join_path(&self.get_path(location.parent).await?, &name);
         let fallback = fallback.content.map(|complete| (complete.manifest.get_size(), complete.version.mtime));
-        report(LostFile { path, lost_size, fallback, alternative_paths, handle_path });
+        let lost_file = LostFile { path, lost_size, fallback, alternative_paths, handle_path };
+        report(lost_file.clone());
         let Some((replacement, replacement_name)) = replacement else {
-            return self.overwrite_version(inode, base, content).await.map(drop);
+            return self.overwrite_version(inode, base, content).await.map(|_| None);
         };
         if let Err(error) = self.transfer_links(file, &current, replacement).await {
             self.cancel_transfer(file, &current, &replacement_name).await?;
             return Err(error);
         }
-        self.finish_replacement(file, is_open).await
+        Ok(Some(Transfer { file: file.clone(), former_mode: current.mode, replacement, replacement_name, lost_file }))
     }
 
     pub(crate) async fn overwrite_version(

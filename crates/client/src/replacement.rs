@@ -4,15 +4,28 @@
 
 use std::time::Duration;
 
+use bytes::Bytes;
 use pandofs_protocol::{Call, CommitOutcome, DisplacedVersion, Location, NewContent, Rename, XattrMode};
 
 use crate::displacements::ignore_inaccessible;
 use crate::error::expect_reply;
-use crate::incomplete_files::IncompleteFile;
-use crate::lost_files::append_suffix;
+use crate::incomplete_files::{IncompleteFile, join_path};
+use crate::lost_files::{LostFile, append_suffix};
 use crate::{AttributeChanges, Attributes, Client, Error, FileKind, Inode, NamespaceError};
 
 const LEASE_POLL_INTERVAL: Duration = Duration::from_millis(500);
+/// How long a call that has resolved a name before its transfer is expected to take.
+const CALL_IN_FLIGHT_TIME: Duration = Duration::from_secs(1);
+
+/// A lost file whose names belong to its replacement.
+pub(crate) struct Transfer {
+    pub file: IncompleteFile,
+    pub former_mode: u16,
+    pub replacement: Inode,
+    pub replacement_name: Vec<u8>,
+    /// As it was reported.
+    pub lost_file: LostFile,
+}
 
 impl IncompleteFile {
     /// The only link of this inode after [`Client::transfer_links`]. The temporary names of a transfer are beside it, and
@@ -129,17 +142,52 @@ impl Client {
         Ok(file.name == file.get_lost_link().name && !self.list_linked_replacements(file).await?.is_empty())
     }
 
-    /// Empties `file`, and removes the names that are no longer needed. `was_open` has been reported.
-    pub(crate) async fn finish_replacement(&self, file: &IncompleteFile, was_open: bool) -> Result<(), Error> {
+    pub(crate) async fn get_lost_path(&self, file: &IncompleteFile) -> Result<Bytes, Error> {
+        let lost = file.get_lost_link();
+        Ok(join_path(&self.get_path(lost.parent).await?, &lost.name))
+    }
+
+    /// A call that has resolved a name before the transfer still reaches the lost inode. The replacement gets the restriction
+    /// of such a `chmod`, and `report` gets the path of such a save.
+    pub(crate) async fn finish_transfer(&self, transfer: Transfer, report: impl FnOnce(LostFile)) -> Result<(), Error> {
+        let Transfer { file, former_mode, replacement, replacement_name, lost_file } = transfer;
+        self.get_runtime().sleep(CALL_IN_FLIGHT_TIME).await;
+        let mode = self.get_attributes(file.inode).await?.mode;
+        if mode != former_mode
+            && let Some(restored) = ignore_inaccessible(self.get_attributes(replacement).await)?
+        {
+            let changes = AttributeChanges { mode: Some(restored.mode & mode), ..AttributeChanges::default() };
+            self.send_attribute_changes(replacement, changes).await?;
+        }
+        let is_reported = lost_file.handle_path.is_some();
+        if self.finish_replacement(&file, is_reported).await? && !is_reported {
+            report(LostFile { handle_path: Some(self.get_lost_path(&file).await?), ..lost_file });
+        }
+        // The temporary name is left if a user has deleted the restored file.
+        let lost = file.get_lost_link();
+        match ignore_inaccessible(self.lookup(lost.parent, &replacement_name).await)? {
+            Some(copy) if copy.inode == replacement && file.list_locations().iter().any(|link| *link != lost) => {
+                self.remove_unchanged_file(lost.parent, &replacement_name, copy.into()).await
+            }
+            _ => Ok(()),
+        }
+    }
+
+    /// Empties `file`, and removes the names that are no longer needed. `was_open` has been reported. Returns whether the
+    /// lost link stays.
+    pub(crate) async fn finish_replacement(&self, file: &IncompleteFile, was_open: bool) -> Result<bool, Error> {
         let lost = file.get_lost_link();
         for name in self.list_linked_replacements(file).await?.iter().rev() {
             self.remove_file(lost.parent, name).await?;
         }
         match self.overwrite_version(file.inode, file.version, NewContent::EMPTY).await? {
             CommitOutcome::Committed(emptied) if !was_open && !self.has_open_handles(file.inode).await? => {
-                self.remove_unchanged_file(lost.parent, &lost.name, emptied.into()).await
+                match self.remove_unchanged_file(lost.parent, &lost.name, emptied.into()).await {
+                    Err(Error::Namespace(NamespaceError::FileChanged)) => Ok(true),
+                    result => result.map(|()| false),
+                }
             }
-            _ => Ok(()),
+            _ => Ok(ignore_inaccessible(self.lookup_entry(lost.parent, &lost.name).await)?.is_some()),
         }
     }
 

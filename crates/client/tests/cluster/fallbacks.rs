@@ -399,17 +399,47 @@ fn a_change_that_races_the_replacement_of_a_lost_file_is_kept() {
                     _ => user.write_file(b"f", b"saved").await.unwrap(),
                 }
             };
-            futures_util::future::join(retire_munich(&fixture), change_file).await;
+            let (reports, ()) = futures_util::future::join(retire_munich(&fixture), change_file).await;
 
-            let path: &[u8] = if change == "mv" { b"d/f" } else { b"f" };
+            // A save that has opened the file before the transfer continues in the reported file, like any open handle.
+            let handle_path = reports.last().and_then(|report| report.handle_path.as_deref());
+            let path: &[u8] = if change == "mv" { b"d/f" } else { handle_path.unwrap_or(b"f") };
             let attributes = user.get_attributes(user.resolve_path(path).await.unwrap()).await.unwrap();
             let expected = if change == "save" { Bytes::from("saved") } else { generate_content("old") };
             assert!(user.read_file(path).await.unwrap() == expected, "{change} {step}");
             assert!(change != "chmod" || attributes.mode == 0o600, "{change} {step}");
             let names = [list_names(&user, Inode::ROOT).await, list_names(&user, directory).await].concat();
-            assert_eq!(names.len(), 2, "{change} {step}: {names:?}");
+            assert_eq!(names.len(), 2 + usize::from(handle_path.is_some()), "{change} {step}: {names:?}");
         });
     }
+}
+
+#[test]
+fn a_call_in_flight_during_the_replacement_of_a_lost_file_is_kept() {
+    run_test(7, async |fixture| {
+        let [user, writer] = [AUSTIN, MUNICH].map(|site| fixture.create_client(site));
+        let get_changes = |mode| AttributeChanges { mode: Some(mode), ..AttributeChanges::default() };
+        writer.write_file(b"f", &generate_content("old")).await.unwrap();
+        writer.set_attributes(writer.resolve_path(b"f").await.unwrap(), get_changes(0o640)).await.unwrap();
+        fixture.cluster.wait_for_replication().await;
+        fixture.cluster.simulation.drop_wan_file_data();
+        run_script(&fixture, &writer, "", "write tmp; mv tmp f; sleep 5").await;
+        let inode = user.resolve_path(b"f").await.unwrap();
+
+        let change_file = async {
+            while user.resolve_path(b"f").await.unwrap() == inode {}
+            fixture.cluster.simulation.sleep(Duration::from_millis(200)).await;
+            user.set_attributes(inode, get_changes(0o600)).await.unwrap();
+            let file = user.open_file(inode, OpenOptions { truncate: true, ..OpenOptions::WRITE }).await.unwrap();
+            file.append(b"saved").await.unwrap();
+            file.close().await.unwrap();
+        };
+        let (reports, ()) = futures_util::future::join(retire_munich(&fixture), change_file).await;
+
+        assert_eq!(user.get_attributes(user.resolve_path(b"f").await.unwrap()).await.unwrap().mode, 0o600);
+        let handle_path = reports.last().unwrap().handle_path.as_ref().unwrap();
+        assert_eq!(user.read_file(handle_path).await.unwrap(), b"saved"[..]);
+    });
 }
 
 #[test]

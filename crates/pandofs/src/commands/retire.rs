@@ -1,6 +1,7 @@
 //! `pandofs site retire`.
 
-use std::cell::Cell;
+use std::cell::RefCell;
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, ensure};
@@ -36,11 +37,11 @@ impl RetireCommand {
         let cluster = self.cluster.load()?;
         let sites = self.sites.iter().map(|name| cluster.find_site(name)).collect::<Result<Vec<_>, _>>()?;
         let describe_error = |error: SyncError| anyhow!(error.describe_cause(cluster.get_layout()));
-        let file_count = Cell::new(0u64);
+        let paths = RefCell::new(BTreeSet::new());
         let log_recovery =
-            || tracing::info!(target: "progress", "recovering files; {} have lost data", file_count.get());
+            || tracing::info!(target: "progress", "recovering files; {} have lost data", paths.borrow().len());
         let report = |file: LostFile| {
-            file_count.update(|count| count + 1);
+            paths.borrow_mut().insert(file.path.clone());
             let line = format_lost_file(&file);
             print_line(&line).unwrap_or_else(|error| tracing::warn!(%error, "{line}"));
             log_recovery();
@@ -62,7 +63,7 @@ impl RetireCommand {
         for name in directories {
             print_line(format!("/{name}: holds files that were deleted or overwritten after a lost write"))?;
         }
-        print_line(format!("Retired {}. Files that lost data: {}.", self.sites.join(", "), file_count.get()))
+        print_line(format!("Retired {}. Files that lost data: {}.", self.sites.join(", "), paths.borrow().len()))
     }
 }
 

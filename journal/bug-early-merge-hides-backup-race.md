@@ -1,26 +1,26 @@
-# A write that was merged in the middle of a save ended only in the backup
+# A write that is merged in the middle of a save ends only in the backup (open)
 
-**Found by** a model tester. One site renamed `f` to `f~`, and created `f` 0.8 s later. A racing write of another site arrived in between.
-No conflict was listed, and the next save replaced the backup. The same happened whenever a third site created the new `f`.
+**Found by** model testers. One site renamed `f` to `f~`, and created `f` 0.8 s later. A racing write of another site arrived in between.
+No conflict was listed, and the next save replaced the backup. The same happens whenever another site than that of the rename creates the new `f`.
 
-**Cause.** The create records the replacement (F88) with the versions that it has observed, although the race is with the rename.
-And only the site of the rename knew that the name had been vacated.
+**Cause.** The create records the replacement (F88), and has observed the write. The result is that of a write which arrives just before the rename.
+And only the site of the rename knows that the name was vacated.
 
-**Fix.** The rename also emits `VacateName`, a tombstone that revives nothing and lists the versions that the rename has observed. Each site that
-merges it stores the `VacatedName` row. The call that reuses the name copies those versions into its replacement if a write has raced them.
-The rules that resolve a record are unchanged, and an earlier rename has no such operation, so sites agree whenever they were upgraded.
+**Failed attempt** (`e8a184b`, reverted). Each rename emitted a second operation, a tombstone with the versions that it had observed. Every site that
+merged it stored the `VacatedName` row, for 24 hours if a write had raced it. The call that reused the name copied those versions into its replacement.
+That passed the first two cases below. A model tester then found:
 
-**Failed attempt.** The mount that reused the name kept its cached listing, without the conflict name. Such a call now recalls the listing from its own client too.
+- A new loss. The reuse of a name that a remote rename had vacated also recorded a replacement, which evicted the site's real one, because a
+  record keeps one for each site (`reused_name_cancels_backup_race`).
+- A false conflict. After a harmless edit against a move, a later save without a race left a suffixed file (`old_move_race_makes_false_conflict`).
+- The write was still lost after a second rename, and if an added site created the file.
+- The model test's exemption for the new name trusted the code under test.
 
-**Rejected.** A name that appears when the write is merged: the site cannot tell that state from `mv f f.old` beside an edit, which is no conflict.
-Versions in the site-local row alone: a write that has observed the rename does not always list it, and a third site has no row.
+The mount that reused the name also kept its cached listing without the new name, until such a call recalled the listing from its own client.
 
-**Cost.** One more operation for each rename of a regular file and each unlink of one of several links, one tombstone per site in that record, and one
-short-lived row at every site. If the write has already arrived, the conflict name appears with the call that reuses the name, which is the only
-call with an effect beyond POSIX. The result is that of a write which arrives just after the call. The model test allows exactly that name.
+**No fix keeps all rules.** Once the write is merged, the state equals that of `mv f f.old` beside an edit, for which both take effect without a
+conflict. To survive the next save, the write needs a further name. If the merge adds it, that rule breaks. If the create or the next save adds it, a call
+has an effect beyond POSIX, as in the attempt. This does not apply if a third site creates the file before it has the write. A fix for that needs a
+replacement for each rename, not one for each site.
 
-**Limit.** A site forgets the race 24 hours after it has merged the write, and until then reads the file's record once a second. A name that is reused later counts as a new file, not as a save.
-
-**Tests.** `early_merge_hides_backup_race`, `third_site_ends_backup_save`, `own_listing_misses_conflict_link`,
-`write_that_is_merged_during_a_save_keeps_a_name_whichever_site_ends_the_save`
-and `write_that_arrives_after_a_third_site_has_reused_the_name_keeps_a_name`.
+**Tests.** `early_merge_hides_backup_race`, `third_site_ends_backup_save`, `second_rename_hides_backup_race` and `added_site_misses_backup_race` are expected to fail.

@@ -52,7 +52,7 @@ impl Claim {
         self.copy_of.is_some() || self.is_replacement()
     }
 
-    pub fn is_replacement(&self) -> bool {
+    pub(crate) fn is_replacement(&self) -> bool {
         self.timestamp.sequence == Timestamp::REPLACEMENT_SEQUENCE
     }
 

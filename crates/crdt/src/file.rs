@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 use crate::names::hash_bytes;
 use crate::{
     AccessRegister, AttributeUpdate, Attributes, Claim, CopySource, FileChange, FileKind, FileTime, Inode, LinkId,
-    Location, Overflow, PinTarget, Register, Stamp, Timestamp, Vacancy, VacatedName,
+    Location, Overflow, PinTarget, Register, Stamp, Timestamp,
 };
 
 /// Opaque content, such as a manifest or a symlink's target. Concurrent versions with equal content do not conflict.
@@ -156,20 +156,14 @@ impl Tombstone {
         matches!(self.link.link_id, LinkId::Derived { timestamp, .. } if timestamp == self.removed_at)
     }
 
-    /// Whether this is a *vacancy*: the file has lost that name at `link.timestamp`, and has kept another. It revives nothing.
-    /// It tells which versions have raced that call, for a replacement that follows.
-    pub fn is_vacancy(&self) -> bool {
-        self.follows_backup() && !self.is_replacement()
-    }
-
-    /// False for a vacancy, and for a replacement that follows an earlier rename or unlink.
+    /// False for a replacement that follows an earlier rename or unlink.
     fn is_unlink(&self) -> bool {
         !self.follows_backup() || self.link.timestamp == self.removed_at
     }
 
     /// A record keeps the newest tombstone of each slot.
-    fn get_slot(&self) -> (SiteId, bool, bool, bool) {
-        (self.removed_at.origin, self.is_unlink(), self.follows_backup(), self.is_vacancy())
+    fn get_slot(&self) -> (SiteId, bool, bool) {
+        (self.removed_at.origin, self.is_unlink(), self.follows_backup())
     }
 
     fn has_observed(&self, version: Timestamp) -> bool {
@@ -222,12 +216,12 @@ impl FileRecord {
                 for version in self.versions.iter_mut().filter(|version| tombstone.has_observed(version.timestamp)) {
                     version.add_release(release);
                 }
-                self.insert_tombstone(tombstone);
+                self.tombstones.retain(|other| other.get_slot() != tombstone.get_slot());
+                insert_sorted(&mut self.tombstones, tombstone.clone(), |other| other.removed_at);
                 if !observed.is_empty() {
                     self.attributes.update_ctime(stamp);
                 }
             }
-            FileChange::VacateName(vacancy) => self.insert_tombstone(vacancy),
             FileChange::Write { observed, observed_unlinks, content, mtime, copy_inode } => {
                 self.remove_versions(observed);
                 self.insert_version(Version {
@@ -320,11 +314,6 @@ impl FileRecord {
         insert_sorted(&mut self.links, link, |link| link.timestamp);
     }
 
-    fn insert_tombstone(&mut self, tombstone: &Tombstone) {
-        self.tombstones.retain(|other| other.get_slot() != tombstone.get_slot());
-        insert_sorted(&mut self.tombstones, tombstone.clone(), |other| other.removed_at);
-    }
-
     fn remove_placements(&mut self, observed: &[Timestamp]) {
         self.links.retain(|link| !observed.contains(&link.timestamp));
         self.versions.iter_mut().for_each(|version| version.release.remove_placements(observed));
@@ -381,44 +370,12 @@ impl FileRecord {
         CopySource { kind: self.kind, attributes: self.attributes.to_inherited(), version }
     }
 
-    /// The tombstones of unlinks and replacements.
-    pub fn list_removals(&self) -> impl DoubleEndedIterator<Item = &Tombstone> {
-        self.tombstones.iter().filter(|each| !each.is_vacancy())
-    }
-
-    pub fn has_removals(&self) -> bool {
-        self.list_removals().next().is_some()
-    }
-
-    /// The vacancies that no replacement has followed, unless the file has no link.
-    pub(crate) fn list_open_vacancies(&self) -> impl Iterator<Item = &Tombstone> {
-        self.tombstones.iter().filter(|vacancy| {
-            let is_successor =
-                |each: &Tombstone| each.is_replacement() && each.link.timestamp == vacancy.link.timestamp;
-            vacancy.is_vacancy() && !self.links.is_empty() && !self.tombstones.iter().any(is_successor)
-        })
-    }
-
-    /// What a site must know about the former names of the file `inode`. A merge stores those that it adds to this list.
-    pub fn list_vacancies(&self, inode: Inode) -> Vec<Vacancy> {
-        let describe_vacancy = |vacancy: &Tombstone| Vacancy {
-            location: vacancy.link.location.clone(),
-            name: VacatedName { inode, renamed_at: vacancy.link.timestamp },
-            has_racing_write: self.has_racing_head(vacancy),
-        };
-        self.list_open_vacancies().map(describe_vacancy).collect()
-    }
-
-    pub(crate) fn has_racing_head(&self, tombstone: &Tombstone) -> bool {
-        self.get_head_version().is_some_and(|head| !head.is_released() && head.is_concurrent_with(tombstone))
-    }
-
     /// The newest unlink, if the file has no link left and an edit raced any unlink.
     pub fn find_reviving_tombstone(&self) -> Option<&Tombstone> {
         let is_pinned = |each: &Tombstone| each.follows_backup() && self.materialized.contains(&each.removed_at);
         let has_raced = |version: &Version| {
             !version.is_released()
-                && self.list_removals().any(|each| !is_pinned(each) && version.is_concurrent_with(each))
+                && self.tombstones.iter().any(|each| !is_pinned(each) && version.is_concurrent_with(each))
         };
         self.find_last_unlink().filter(|_| self.links.is_empty() && self.versions.iter().any(has_raced))
     }
@@ -433,8 +390,7 @@ impl FileRecord {
     }
 
     /// What a write at `writer` has merged: the `removed_at` of each tombstone, and each rename that a replacement can follow.
-    /// A rename counts only if it cannot have raced the head version, whose content the write continues. Another site's vacancy
-    /// counts on the same condition.
+    /// A rename counts only if it cannot have raced the head version, whose content the write continues.
     pub fn list_observed_unlinks(&self, writer: SiteId) -> Vec<Timestamp> {
         let is_listed = |placement: &Timestamp| {
             placement.origin != writer
@@ -442,20 +398,12 @@ impl FileRecord {
                     head.is_released() || head.timestamp.origin == placement.origin && head.timestamp != *placement
                 })
         };
-        let links = self.links.iter().chain(self.list_removals().map(|tombstone| &tombstone.link));
+        let links = self.links.iter().chain(self.tombstones.iter().map(|tombstone| &tombstone.link));
         let inherited = self.get_head_version().into_iter().flat_map(|head| &head.observed_unlinks).copied();
         let inherited = inherited.filter(|each| each.origin != writer && *each != Version::UNLINK_FILTER_MARK);
         let renames = list_newest_timestamps(links.map(|link| link.timestamp).filter(is_listed).chain(inherited));
-        let mark = self.has_removals().then_some(Version::UNLINK_FILTER_MARK);
-        let is_observed =
-            |each: &&Tombstone| !each.is_vacancy() || each.removed_at.origin == writer || !self.has_racing_head(each);
-        self.tombstones
-            .iter()
-            .filter(is_observed)
-            .map(|tombstone| tombstone.removed_at)
-            .chain(renames)
-            .chain(mark)
-            .collect()
+        let mark = self.tombstones.first().and(Some(Version::UNLINK_FILTER_MARK));
+        self.tombstones.iter().map(|tombstone| tombstone.removed_at).chain(renames).chain(mark).collect()
     }
 
     /// Whether the file has no name. The record remains until no concurrent operation can arrive.
@@ -468,7 +416,7 @@ impl FileRecord {
         self.tombstones.iter().filter(|tombstone| {
             tombstone.is_replacement()
                 && !self.materialized.contains(&tombstone.removed_at)
-                && self.has_racing_head(tombstone)
+                && self.get_head_version().is_some_and(|head| !head.is_released() && head.is_concurrent_with(tombstone))
         })
     }
 
@@ -499,7 +447,7 @@ impl FileRecord {
 
     pub fn get_link_count(&self) -> usize {
         let loaded_count =
-            if self.links.len() == 1 && !self.has_removals() { 1 } else { self.list_visible_links().len() };
+            if self.links.len() == 1 && self.tombstones.is_empty() { 1 } else { self.list_visible_links().len() };
         loaded_count + self.overflow.unloaded_link_count as usize
     }
 

@@ -104,8 +104,6 @@ pub enum FileChange {
     },
     /// See [`Call::PassOnAccess`](crate::Call::PassOnAccess).
     InheritAccess(AccessRegister),
-    /// Records a [vacancy](Tombstone::is_vacancy).
-    VacateName(Tombstone),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -136,7 +136,7 @@ impl SiteChecker {
                 self.move_logs.entry(shard).or_default().slots.insert(slot);
                 decode::<LoggedMove>(value)?;
             }
-            RowKey::VacatedName(_) => pandofs_namespace::rows::VacatedRow::decode(value).map(drop)?,
+            RowKey::VacatedName(_) => decode::<pandofs_crdt::VacatedName>(value).map(drop)?,
             RowKey::TokenSecret => decode::<TokenSecret>(value).map(drop)?,
             RowKey::LoggedMoveCount => self.move_logs.entry(shard).or_default().move_count = decode(value)?,
             RowKey::Entry(location) => self.add_entry(shard, StoredEntry::decode_value(location, value)?, value),

@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures_util::FutureExt;
-use futures_util::future::join;
+use futures_util::future::join3;
 use pandofs_crdt::{DirectoryRecord, FileRecord, FileTime, Inode, NameGroup, Stamp, Timestamp, Union};
 use pandofs_protocol::{NameHash, ShardMap};
 use pandofs_runtime::{HashMap, HashSet, LocalBoxFuture};
@@ -23,6 +23,7 @@ use tokio::sync::Notify;
 
 use crate::collection::files::purge_files;
 use crate::collection::leases::Leases;
+use crate::collection::vacated_names::purge_vacated_names;
 use crate::import;
 use crate::maintenance::{MaintenanceWorker, needs_maintenance};
 use crate::merge::MergeWorker;
@@ -380,7 +381,10 @@ impl Application for NamespaceApplication {
         let release = release_displacements(self.state.clone(), store.clone(), shard);
         match shard {
             ShardId::TOPOLOGY => Box::pin(release),
-            _ => Box::pin(join(release, purge_files(self.state.clone(), store, shard)).map(drop)),
+            _ => {
+                let purge_names = purge_vacated_names(self.state.clone(), store.clone(), shard);
+                Box::pin(join3(release, purge_names, purge_files(self.state.clone(), store, shard)).map(drop))
+            }
         }
     }
 

@@ -218,11 +218,11 @@ impl File {
     /// The unlink is local if a call at `site` removed the last name that the file had there, even if another site removed
     /// it too.
     pub fn load_location<S: RowSource>(&self, site: SiteId, source: &mut S) -> Result<FileLocation, S::Error> {
-        let (inode, is_deleted) = (self.inode, self.record.is_deleted());
+        let (inode, tombstones, is_deleted) = (self.inode, &self.record.tombstones, self.record.is_deleted());
         let key = RowKey::RemoteUnlink(inode).encode_inline();
         let is_local_unlink = is_deleted
-            && self.record.list_removals().any(|each| each.removed_at.origin == site)
-            && (self.record.list_removals().count() == 1 || source.get_row(get_file_lock(inode), &key)?.is_none());
+            && tombstones.iter().any(|each| each.removed_at.origin == site)
+            && (tombstones.len() == 1 || source.get_row(get_file_lock(inode), &key)?.is_none());
         let Location { parent, name } = self.get_last_location().clone();
         Ok(FileLocation { inode, parent, name, is_deleted, is_local_unlink })
     }

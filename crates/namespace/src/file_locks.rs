@@ -73,7 +73,7 @@ impl FileLocks {
                 continue;
             }
             rows.push(locks);
-            if let Some(record) = load_partial_record(inode, source)?.filter(|record| record.has_removals()) {
+            if let Some(record) = load_partial_record(inode, source)?.filter(|record| !record.tombstones.is_empty()) {
                 inodes.extend(record.attributes.ownership.get_detached_copies());
             }
         }

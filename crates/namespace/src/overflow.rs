@@ -123,7 +123,6 @@ impl<'a> Selection<'a> {
                 FileChange::HideBehindPlacement { .. } => {
                     (selection.needs_versions, selection.needs_links) = (true, true)
                 }
-                FileChange::VacateName(_) => {}
                 _ => selection.needs_versions = true,
             }
         }

@@ -47,7 +47,7 @@ pub(crate) fn load_handle_target<S: RowSource>(
     loop {
         let file = File::load(inode, source)?;
         let linked_at = match file.as_ref().map(|file| &file.record) {
-            Some(record) if !record.has_removals() => return Ok(file),
+            Some(record) if record.tombstones.is_empty() => return Ok(file),
             // A handle that was opened after the delete has found its name before it.
             Some(record) if record.is_deleted() => opened_at.min(record.changed_at.saturating_sub(1)),
             _ => opened_at,

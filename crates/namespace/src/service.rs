@@ -88,7 +88,6 @@ impl NamespaceService {
         router.runtime.spawn(service.clone().pin_stable_cycles());
         for shard in router.layout.list_shards().skip(1) {
             router.runtime.spawn(service.clone().record_union_access(shard));
-            router.runtime.spawn(service.clone().purge_vacated_names(shard));
         }
         let is_poll = |request: &Request| matches!(request.call, Call::PollLease { .. } | Call::RenewLocks { .. });
         register_shard_service_with_polls(&router, Service::Namespace, is_poll, move |request| {

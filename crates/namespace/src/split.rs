@@ -9,14 +9,14 @@ use pandofs_crdt::{DirectoryRecord, DirectoryState, Entry, Inode, Union};
 use pandofs_protocol::NameHash;
 use pandofs_runtime::codec::encode;
 use pandofs_runtime::probe;
-use pandofs_storage::{KeyRange, ScanLimit, TableSnapshot};
-use pandofs_store::{JobAborted, JobStep, LockMode, Row, Write, WriteBatch};
+use pandofs_storage::{ScanLimit, TableSnapshot};
+use pandofs_store::{JobAborted, JobStep, LockMode, Row, Write};
 use pandofs_transport::ShardId;
 use serde::{Deserialize, Serialize};
 
 use crate::application::NodeState;
 use crate::locks::{get_directory_lock, get_header_lock};
-use crate::rows::{Header, RowKey, combine_deltas, decode_entry_row, ranges, read_entry_hash};
+use crate::rows::{Header, RowKey, decode_entry_row, ranges, read_entry_hash};
 use crate::writes::{write_directory, write_entry, write_union};
 
 const SCAN_PAGE: ScanLimit = ScanLimit { row_count: 256, byte_count: 64 << 10 };
@@ -51,36 +51,21 @@ pub(crate) async fn split_if_too_large(
     if state.needs_split(&header) {
         for &member in union.as_ref().map_or(&[directory][..], |union| &union.members) {
             step.lock(get_header_lock(member), LockMode::Exclusive).await?;
-            messages.extend(distribute_entries(state, step, member, union.as_deref(), &WriteBatch::default()).await?);
+            let rows = step.get_table().create_snapshot(&ranges::get_partition_range(member));
+            messages.extend(distribute_entries(state, step, member, union.as_deref(), rows).await?);
         }
     }
     Ok(messages)
 }
 
-/// The rows that `range` has after `writes`.
-fn read_range(step: &JobStep, range: &KeyRange, writes: &WriteBatch) -> TableSnapshot {
-    let mut rows = step.get_table().create_snapshot(range);
-    for write in writes.iter().filter(|write| range.contains(write.get_key())) {
-        match write {
-            Write::Insert { key, value } | Write::Put { key, value } => rows.put(key, value),
-            Write::Delete { key } => rows.delete(key),
-            Write::Delta { key, delta } => {
-                rows.put(key, combine_deltas(key, rows.get(key).as_deref(), &[delta]).expect("a header remains"));
-            }
-        }
-    }
-    rows
-}
-
-/// The job has locked the header of `directory` exclusively. `writes` are its earlier ones on this shard.
+/// `rows` has the header and the entries of `directory`, whose header the job has locked exclusively.
 pub(crate) async fn distribute_entries(
     state: &NodeState,
     step: &mut JobStep,
     directory: Inode,
     union: Option<&Union>,
-    writes: &WriteBatch,
+    rows: TableSnapshot,
 ) -> Result<Vec<(ShardId, SplitMessage)>, JobAborted> {
-    let rows = read_range(step, &ranges::get_partition_range(directory), writes);
     let (shards, header_key) = (state.shards, RowKey::Header(directory).encode());
     let mut header = Header::decode(directory, rows.get(&header_key).as_deref());
     let mut partitions = vec![None; usize::from(shards.get_data_shard_count()) + 1];
@@ -108,8 +93,7 @@ pub(crate) async fn distribute_entries(
         }
     }
     let mut range = ranges::get_vacated_range(Some((directory, shards.get_partition_start(1))));
-    let vacated_rows = read_range(step, &range, writes);
-    while let page = vacated_rows.scan(&range, SCAN_PAGE)
+    while let page = step.get_table().scan(&range, SCAN_PAGE)
         && let Some((last_key, _)) = page.last()
     {
         range = range.start_after(last_key);

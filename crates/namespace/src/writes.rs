@@ -42,7 +42,7 @@ impl FileSummary {
         Self {
             deleted_at,
             created_at: if deleted_at.is_none() { record.changed_at } else { 0 },
-            has_several_tombstones: record.list_removals().count() > 1,
+            has_several_tombstones: record.tombstones.len() > 1,
             copies,
             rows,
             predecessors,
@@ -133,7 +133,7 @@ pub(crate) fn write_file(
     if after.has_several_tombstones && before.as_ref().is_some_and(FileSummary::is_deleted) != after.is_deleted() {
         let key = &RowKey::RemoteUnlink(inode).encode_inline()[..];
         // Only the operations of a local call have the timestamp of their transaction.
-        let is_merge = record.list_removals().all(|each| each.removed_at.time != *timestamp);
+        let is_merge = record.tombstones.iter().all(|each| each.removed_at.time != *timestamp);
         write(if after.is_deleted() && is_merge { Write::Put { key, value: &[] } } else { Write::Delete { key } });
     }
     let old_race = before.as_ref().and_then(|before| before.access_race.as_ref());

@@ -131,31 +131,12 @@ pub enum TopologyLock {
     Write(Inode),
 }
 
-/// A name that a rename or unlink has taken from the regular file `inode`, which kept another. Unless a write has raced that
-/// call, it matters only until the call is stable.
+/// A name that a rename or unlink at this site has taken from the regular file `inode`, which kept another. It matters until
+/// that call is stable.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct VacatedName {
     pub inode: Inode,
     pub renamed_at: Timestamp,
-}
-
-/// A [`VacatedName`] that a merge has found.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Vacancy {
-    pub location: Location,
-    pub name: VacatedName,
-    pub has_racing_write: bool,
-}
-
-impl Vacancy {
-    /// Whether this replaces the `stored` name at its location. Of concurrent renames of one file, one that a write has raced stays.
-    pub fn supersedes(&self, stored: VacatedName, stored_has_racing_write: bool) -> bool {
-        if self.name.inode == stored.inode {
-            self.has_racing_write || !stored_has_racing_write && self.name.renamed_at > stored.renamed_at
-        } else {
-            self.name.renamed_at > stored.renamed_at
-        }
-    }
 }
 
 /// The state of one site, as one transaction sees it. It stays unchanged while a call is planned.
@@ -178,7 +159,7 @@ pub trait View: EntrySource {
     /// The file whose [`FileRecord::list_copies`] includes `inode`. Called only if `inode` has no record.
     fn read_copy_owner(&mut self, inode: Inode) -> Result<Option<Inode>, Self::Error>;
 
-    /// The newest [`Plan::vacated_name`] or merged [`Vacancy`] with that name, in any member of the union of its parent.
+    /// The newest [`Plan::vacated_name`] with that name, in any member of the union of its parent.
     fn read_vacated_name(&mut self, location: &Location) -> Result<Option<VacatedName>, Self::Error>;
 
     /// A timestamp through which this site has merged the operations of `origin`.

@@ -21,7 +21,7 @@ impl<V: View> Draft<'_, '_, V> {
         let (origin, stable_horizon) = (self.context.origin, self.context.stable_horizon);
         let record = &*self.load_file_part(inode, RecordPart::Overwrite(content))?;
         // Until then, a rename or link that has raced an unlink can arrive, and save a hidden version.
-        let are_unlinks_stable = record.list_removals().all(|each| each.removed_at.time < stable_horizon);
+        let are_unlinks_stable = record.tombstones.iter().all(|each| each.removed_at.time < stable_horizon);
         let head = record.get_head_version().ok_or(PlanError::Inconsistent(inode))?;
         let base = base.map_or(Some(head), |base| record.get_version(base));
         let observed = list_versions(record, |version| {
@@ -109,9 +109,9 @@ impl<V: View> Draft<'_, '_, V> {
         };
         let change =
             FileChange::Link { observed: list_placements(record, claim.link_id), link_id, location: target.clone() };
-        let renamed_at = self.get_next_timestamp();
-        self.emit_placement(claim.inode, parents, renamed_at, change)?;
-        self.record_vacancy(claim, source.get_location(), renamed_at)?;
+        let vacated = VacatedName { inode: claim.inode, renamed_at: self.get_next_timestamp() };
+        self.vacated_name = (claim.kind == FileKind::Regular).then(|| (source.get_location(), vacated));
+        self.emit_placement(claim.inode, parents, vacated.renamed_at, change)?;
         self.record_replacement(claim.inode, target)
     }
 
@@ -126,26 +126,13 @@ impl<V: View> Draft<'_, '_, V> {
         let mut tombstone = Tombstone { removed_at, link, observed_versions: list_newest_versions(record) };
         let observed = list_placements(record, claim.link_id);
         let release = if observed.len() == record.links.len() { Release::HiddenWithoutLink } else { Release::None };
-        let vacated_location = (!is_replacing && release == Release::None).then(|| tombstone.link.location.clone());
         if is_replacing && release == Release::None {
             tombstone = tombstone.into_replacement(claim.inode, removed_at);
+        } else if release == Release::None && claim.kind == FileKind::Regular {
+            let vacated = VacatedName { inode: claim.inode, renamed_at: removed_at };
+            self.vacated_name = Some((tombstone.link.location.clone(), vacated));
         }
-        self.emit_operation(claim.inode, parents, Change::File(FileChange::Unlink { observed, tombstone, release }))?;
-        vacated_location.map_or(Ok(()), |location| self.record_vacancy(claim, location, removed_at))
-    }
-
-    /// Follows the operation at `renamed_at`, which has taken `location` from the file of `claim` and left it another name.
-    fn record_vacancy(&mut self, claim: &Claim, location: Location, renamed_at: Timestamp) -> PlanResult<(), V> {
-        if claim.kind != FileKind::Regular {
-            return Ok(());
-        }
-        self.vacated_name = Some((location.clone(), VacatedName { inode: claim.inode, renamed_at }));
-        let removed_at = self.get_next_timestamp();
-        let link = Link { timestamp: renamed_at, link_id: LinkId::Initial, location, pinned_at: Some(removed_at) };
-        // Only the head can race a vacancy, so the versions of a partial record need not be loaded.
-        let observed_versions = list_newest_versions(self.load_file(claim.inode)?);
-        let change = FileChange::VacateName(Tombstone { removed_at, link, observed_versions });
-        self.emit_operation(claim.inode, NO_PARENTS, Change::File(change))
+        self.emit_operation(claim.inode, parents, Change::File(FileChange::Unlink { observed, tombstone, release }))
     }
 
     /// Concurrent pins of one revived file or conflict copy name the same placement, so they create one link.
@@ -198,7 +185,7 @@ impl<V: View> Draft<'_, '_, V> {
         self.emit_placement(claim.inode, NO_PARENTS, self.get_next_timestamp(), change)
     }
 
-    /// Follows the placement of `new_inode` at `location`. If any site has renamed another file from there, a write that has
+    /// Follows the placement of `new_inode` at `location`. If this site has renamed another file from there, a write that has
     /// raced the rename was meant for that name. It revives a link, so that the next save cannot replace it with the backup.
     pub fn record_replacement(&mut self, new_inode: Inode, location: &Location) -> PlanResult<(), V> {
         let Some(VacatedName { inode, renamed_at }) = self.reader.view.read_vacated_name(location)? else {
@@ -213,16 +200,8 @@ impl<V: View> Draft<'_, '_, V> {
         // The call can have replaced the last link.
         let Some(link) = record.links.first().cloned() else { return Ok(()) };
         let link = Link { location: location.clone(), ..link };
-        let vacancies = record.list_open_vacancies().filter(|each| each.link.location.name == location.name);
-        let (observed_versions, renamed_at) = match vacancies.max_by_key(|each| record.has_racing_head(each)) {
-            Some(vacancy) if record.has_racing_head(vacancy) => {
-                (vacancy.observed_versions.clone(), vacancy.link.timestamp)
-            }
-            _ if renamed_at.origin == removed_at.origin => (list_newest_versions(record), renamed_at),
-            Some(vacancy) => (list_newest_versions(record), vacancy.link.timestamp),
-            None => return Ok(()),
-        };
-        let tombstone = Tombstone { removed_at, link, observed_versions }.into_replacement(inode, renamed_at);
+        let tombstone = Tombstone { removed_at, link, observed_versions: list_newest_versions(record) }
+            .into_replacement(inode, renamed_at);
         let change = FileChange::Unlink { observed: Vec::new(), tombstone, release: Release::None };
         self.emit_operation(inode, NO_PARENTS, Change::File(change))
     }

@@ -5,8 +5,7 @@
 //! leave its visible location, and drafts again until none does. A pin records the location that the user sees, with
 //! operations that lose to every concurrent call. A call that touches no conflict needs one draft and no pins.
 //!
-//! It is a side effect too if a directory changes its union, or a union its representative or handle. The conflict names of a
-//! race that the call itself completes are none: the copy of a forking write, and the link that a replacement revives.
+//! It is a side effect too if a directory changes its union, or a union its representative or handle.
 
 mod call;
 mod collection;
@@ -20,17 +19,14 @@ mod small_map;
 use std::collections::BTreeMap;
 
 use pandofs_runtime::{HashSet, codec};
-use pandofs_types::SiteId;
 
 pub use self::call::{
-    Call, CallContext, FileUpdate, MAX_INHERITING_COPY_COUNT, Plan, PlanError, TopologyLock, Vacancy, VacatedName, View,
+    Call, CallContext, FileUpdate, MAX_INHERITING_COPY_COUNT, Plan, PlanError, TopologyLock, VacatedName, View,
 };
 use self::draft::{Draft, Effects, NO_PARENTS, TouchedParents};
 use self::overlay::VisibleChanges;
 use self::reader::{PlanResult, Reader};
-use crate::{
-    Change, Claim, DirectoryState, Entry, EntryChange, FileChange, Inode, LinkId, Location, RecordPart, UnionChange,
-};
+use crate::{Change, Claim, DirectoryState, Entry, EntryChange, FileChange, Inode, Location, RecordPart, UnionChange};
 
 /// The most that the pins of conflict copies add to one transaction. Each holds the content and attributes of its copy.
 const MAX_PIN_BYTES: usize = 1 << 20;
@@ -185,14 +181,11 @@ struct Intent {
     added_location: Option<(Location, Inode)>,
     /// A file that is written concurrently with its visible version, so that its conflict copies change.
     forked_file: Option<Inode>,
-    /// The time and origin of the call's operations.
-    transaction: Option<(u64, SiteId)>,
 }
 
 impl Intent {
     fn read<V: View>(reader: &mut Reader<'_, V>, context: &CallContext<'_>, call: &Call) -> PlanResult<Self, V> {
         let (mut intent, mut removed, mut added) = (Self::default(), None, None);
-        intent.transaction = Some((context.time, context.origin));
         match call {
             Call::MakeDirectory { location, inode, .. } | Call::CreateFile { location, inode, .. } => {
                 reader.declare_absent_file(*inode)?;
@@ -265,11 +258,7 @@ impl Intent {
 
     fn get_checked_inode(&self, entry: &Option<Entry>) -> Option<Inode> {
         let claim = &entry.as_ref()?.claim;
-        let is_forked_copy = self.forked_file.is_some() && claim.copy_of == self.forked_file;
-        let is_new_replacement = claim.is_replacement()
-            && matches!(claim.link_id, LinkId::Derived { timestamp, .. }
-                if self.transaction == Some((timestamp.time, timestamp.origin)));
-        (!is_forked_copy && !is_new_replacement).then_some(claim.inode)
+        (self.forked_file.is_none() || claim.copy_of != self.forked_file).then_some(claim.inode)
     }
 
     /// The changes of an inode at locations that the call does not name.

@@ -39,7 +39,7 @@ fn get_version<'a>(site: &'a Site, path: &str) -> &'a Version {
 }
 
 #[test]
-fn plain_file_calls_read_only_their_operands_and_emit_one_operation_and_a_vacancy() {
+fn plain_file_calls_read_only_their_operands_and_emit_one_operation() {
     use Access::{Entry, File, ParentState};
     let site = &mut run_script(&["p: mkdir d; create d/f one; create d/g two"])[0];
     let cases = [
@@ -49,8 +49,7 @@ fn plain_file_calls_read_only_their_operands_and_emit_one_operation_and_a_vacanc
         (Call::RemoveEntry { location: resolve_path(site, "d/g") }, vec![Entry, ParentState, File]),
     ];
     for (call, expected) in cases {
-        let vacancy_count = usize::from(matches!(call, Call::RenameEntry { .. }));
-        assert_eq!(site.run_call(&call).operations.len(), 1 + vacancy_count, "{call:?}");
+        assert_eq!(site.run_call(&call).operations.len(), 1, "{call:?}");
         assert_eq!(site.accesses, expected, "{call:?}");
     }
 }

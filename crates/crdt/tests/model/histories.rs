@@ -227,8 +227,6 @@ impl History<'_> {
                 }))
             };
         let previous_unions = list_unions(site);
-        let vacancies = site.files.iter().flat_map(|(&inode, record)| record.list_vacancies(inode));
-        let raced_vacancies = Vec::from_iter(vacancies.filter(|each| each.has_racing_write));
         site.interrupt_index = Some(self.rng.random_range(0..30));
         let first_result = site.plan_call(call);
         site.interrupt_index = None;
@@ -240,16 +238,6 @@ impl History<'_> {
             for entry in entries.iter().filter(|entry| forked_file.is_some() && entry.claim.copy_of == forked_file) {
                 listing.remove(&entry.get_location());
             }
-        }
-        // A call that reuses a name gives a conflict name to the file whose write has raced the rename from there.
-        if let Some(reused) = &plan.reused_name {
-            let is_revived_link = |entry: &Entry| {
-                entry.claim.timestamp.sequence == Timestamp::REPLACEMENT_SEQUENCE
-                    && !expected.contains_key(&entry.get_location())
-                    && (raced_vacancies.iter())
-                        .any(|each| each.name.inode == entry.claim.inode && each.location.name == reused.name)
-            };
-            site.list_entries().into_iter().find(is_revived_link).map(|entry| actual.remove(&entry.get_location()));
         }
         assert_eq!(actual, expected, "{call:?} had a side effect");
         for (member, union) in list_unions(site) {

@@ -177,7 +177,7 @@ fn resolve_file(inode: Inode, mut changes: Vec<(Timestamp, &FileChange)>) -> Vec
                     versions.insert(source.version.timestamp, create_first_version(&source.version.content));
                 }
             }
-            FileChange::SetAttributes { .. } | FileChange::InheritAccess(_) | FileChange::VacateName(_) => {}
+            FileChange::SetAttributes { .. } | FileChange::InheritAccess(_) => {}
         }
     }
     let is_unpinned_replacement = |each: &&Tombstone| {

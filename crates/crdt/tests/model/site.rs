@@ -214,8 +214,6 @@ impl Site {
         let mut claims = Vec::new();
         for (inode, before) in previous_claims {
             diff_claims(before, self.files[&inode].list_claims(inode), &mut claims);
-            let vacancies = self.files[&inode].list_vacancies(inode);
-            self.vacated_names.extend(vacancies.into_iter().map(|each| (each.location, each.name)));
         }
         self.apply_claims(&claims);
         let parents = claims.iter().map(|change| change.get_claim().location.parent);

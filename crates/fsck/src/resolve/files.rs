@@ -94,7 +94,7 @@ fn find_reviving_tombstone(record: &FileRecord) -> Option<&Tombstone> {
     let has_race = record
         .versions
         .iter()
-        .any(|version| record.list_removals().any(|each| !is_pinned(each) && has_raced(version, each)));
+        .any(|version| record.tombstones.iter().any(|each| !is_pinned(each) && has_raced(version, each)));
     record
         .tombstones
         .iter()

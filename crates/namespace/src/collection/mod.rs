@@ -9,7 +9,7 @@ pub(crate) mod directory_index;
 pub(crate) mod files;
 pub(crate) mod leases;
 mod purge_log;
-mod vacated_names;
+pub(crate) mod vacated_names;
 
 /// An operation that is concurrent with a file's last change arrives within one generation after it.
 pub(crate) const FILE_GRACE_GENERATIONS: usize = 2;

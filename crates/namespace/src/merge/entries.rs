@@ -7,9 +7,7 @@ use std::mem;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use pandofs_crdt::{
-    ClaimChange, EntryChange, Inode, NameGroup, Stamp, Union, Vacancy, sort_claim_changes, update_group,
-};
+use pandofs_crdt::{ClaimChange, EntryChange, Inode, NameGroup, Stamp, Union, sort_claim_changes, update_group};
 use pandofs_protocol::NameHash;
 use pandofs_runtime::HashMap;
 use pandofs_storage::KeyRange;
@@ -20,7 +18,6 @@ use super::REPORTING_STEP;
 use super::entry_source::{GroupedChange, MergedEntries, Overlay, StoredEntry};
 use super::message::{Outbox, UnionUpdate, decode_messages};
 use super::unions;
-use super::vacated_names::write_vacancies;
 use crate::application::NodeState;
 use crate::collection::directories::delete_partitions;
 use crate::locks::{get_group_lock, get_header_lock};
@@ -73,7 +70,6 @@ struct Work {
     stamp: Stamp,
     union_updates: Vec<UnionUpdate>,
     purged: Vec<Inode>,
-    vacancies: Vec<Vacancy>,
     /// The committed union of each of `partitions` that has one.
     unions: HashMap<Inode, Arc<Union>>,
     /// The changes to the entries of those, by representative.
@@ -130,7 +126,6 @@ pub(super) async fn apply_messages(
     for (changes, stored) in split_groups(&changes, &stored) {
         work = update_scanned_group(state, step, work, changes, stored).await?;
     }
-    write_vacancies(step, work.vacancies, &mut work.writes).await?;
     write_headers(state, shard, step, work.partitions, &work.file_counts, &mut work.writes).await?;
     step.write_all(work.writes.clone());
     all_writes.append(work.writes);
@@ -174,7 +169,6 @@ impl Work {
             claims.extend(message.claims);
             work.union_updates.extend(message.unions);
             work.purged.extend(message.purged);
-            work.vacancies.extend(message.vacancies);
             for (directory, delta) in message.headers {
                 work.partitions.entry(directory).or_default().delta.merge(delta);
             }

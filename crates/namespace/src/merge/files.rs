@@ -206,7 +206,6 @@ impl Output {
         let summary = stored.as_ref().map(FileSummary::new);
         let old_claims = stored.as_ref().map(|record| record.list_claims(inode)).unwrap_or_default();
         let (mut record, mut has_move) = (stored.unwrap_or_default(), false);
-        let old_vacancies = record.list_vacancies(inode);
         for operation in operations {
             let Change::File(change) = &operation.change else { continue };
             self.displacements.observe_file_change(&record, operation, change);
@@ -222,7 +221,5 @@ impl Output {
         self.changed_copies.extend(copies);
         diff_claims(old_claims, record.list_claims(inode), &mut self.claim_changes);
         self.claim_changes.drain(..).for_each(|change| outbox.add_claim_change(change));
-        let new_vacancies = record.list_vacancies(inode).into_iter().filter(|each| !old_vacancies.contains(each));
-        new_vacancies.for_each(|vacancy| outbox.add_vacancy(vacancy));
     }
 }

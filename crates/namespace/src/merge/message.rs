@@ -5,7 +5,7 @@ use std::mem;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use pandofs_crdt::{ClaimChange, Inode, Location, Operation, Union, Vacancy};
+use pandofs_crdt::{ClaimChange, Inode, Operation, Union};
 use pandofs_protocol::{NameHash, ShardMap};
 use pandofs_runtime::codec::encode_into;
 use pandofs_runtime::{HashMap, HashSet};
@@ -30,7 +30,6 @@ pub(super) struct Message {
     pub splits: Vec<SplitMessage>,
     /// The directories whose records the merge has collected.
     pub purged: Vec<Inode>,
-    pub vacancies: Vec<Vacancy>,
 }
 
 /// The new union of a directory of which the receiver has a partition.
@@ -98,20 +97,11 @@ impl Outbox {
             let subdirectory_count = if matches!(change, ClaimChange::Add(_)) { 1 } else { -1 };
             self.add_header_delta(parent, HeaderDelta { subdirectory_count, ..HeaderDelta::default() });
         }
-        let shard = self.get_entry_shard(&claim.location);
+        let shard = match self.split_directories.contains(&parent) {
+            true => self.shards.get_partition_shard(parent, NameHash::compute(&claim.location.name)),
+            false => self.shards.get_home_shard(parent),
+        };
         self.get_message(shard).claims.push(change);
-    }
-
-    pub fn add_vacancy(&mut self, vacancy: Vacancy) {
-        let shard = self.get_entry_shard(&vacancy.location);
-        self.get_message(shard).vacancies.push(vacancy);
-    }
-
-    fn get_entry_shard(&self, Location { parent, name }: &Location) -> ShardId {
-        match self.split_directories.contains(parent) {
-            true => self.shards.get_partition_shard(*parent, NameHash::compute(name)),
-            false => self.shards.get_home_shard(*parent),
-        }
     }
 
     pub fn add_header_delta(&mut self, directory: Inode, delta: HeaderDelta) {

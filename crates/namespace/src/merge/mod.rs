@@ -23,7 +23,6 @@ mod message;
 mod move_log;
 mod topology;
 mod unions;
-mod vacated_names;
 
 use std::mem;
 use std::rc::Rc;

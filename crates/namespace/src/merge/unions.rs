@@ -7,13 +7,14 @@ use std::sync::Arc;
 
 use pandofs_crdt::{DirectoryRecord, DirectoryState, EntryChange, Inode, Location, Union};
 use pandofs_runtime::{HashMap, HashSet, probe};
+use pandofs_storage::TableSnapshot;
 use pandofs_store::{JobAborted, JobStep, LockMode, Write, WriteBatch};
 use pandofs_transport::ShardId;
 
 use super::message::{Outbox, UnionUpdate, decode_messages};
 use crate::application::NodeState;
 use crate::locks::get_header_lock;
-use crate::rows::{HeaderDelta, RowKey, decode_entry, decode_stored};
+use crate::rows::{HeaderDelta, RowKey, combine_deltas, decode_entry, decode_stored, ranges};
 use crate::split::{accept_partition, distribute_entries};
 use crate::union::successors::write_successor;
 use crate::writes::{write_collision, write_union};
@@ -83,7 +84,8 @@ pub(super) async fn apply_updates(
         }
         if needs_split {
             probe!("namespace.member_split_by_merge");
-            let messages = distribute_entries(state, step, member, union.as_ref(), writes).await?;
+            let rows = read_partition(step, member, writes);
+            let messages = distribute_entries(state, step, member, union.as_ref(), rows).await?;
             messages.into_iter().for_each(|(shard, message)| outbox.add_split(shard, message));
         }
     }
@@ -102,6 +104,22 @@ fn find_deleted_directories(directories: Vec<Inode>, writes: &WriteBatch) -> Has
         _ => None,
     }));
     states.into_iter().filter(|(_, state)| *state == DirectoryState::Deleted).map(|(directory, _)| directory).collect()
+}
+
+/// The header and the entries that `directory` has after `writes`.
+fn read_partition(step: &JobStep, directory: Inode, writes: &WriteBatch) -> TableSnapshot {
+    let range = ranges::get_partition_range(directory);
+    let mut rows = step.get_table().create_snapshot(&range);
+    for write in writes.iter().filter(|write| range.contains(write.get_key())) {
+        match write {
+            Write::Insert { key, value } | Write::Put { key, value } => rows.put(key, value),
+            Write::Delete { key } => rows.delete(key),
+            Write::Delta { key, delta } => {
+                rows.put(key, combine_deltas(key, rows.get(key).as_deref(), &[delta]).expect("a header remains"));
+            }
+        }
+    }
+    rows
 }
 
 /// Step 4. `new_records` are those that step 2 has written of the split directories.

@@ -161,7 +161,8 @@ impl Mutation<'_, '_> {
         let observed = replaced.map(|version| version.timestamp).collect();
         let observed_unlinks = file.record.list_observed_unlinks(self.service.store.site);
         let update = attributes.unwrap_or_default().observe_ownership(&file.record.attributes.ownership);
-        let own_tombstone = file.record.list_removals().rfind(|each| each.removed_at.origin == self.service.store.site);
+        let own_tombstone =
+            file.record.tombstones.iter().rfind(|each| each.removed_at.origin == self.service.store.site);
         let mut tombstone = own_tombstone.expect("this site has unlinked the file").clone();
         let mut plan = self.plan_deleted_file_update(file, update);
         let stamp = get_next_stamp(&plan);

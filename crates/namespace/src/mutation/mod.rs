@@ -30,7 +30,7 @@ use pandofs_protocol::{
     Call, Create, Error, NameHash, Redirect, Rename, Reply, RequestId, Response, XattrMode, compose_inode,
     get_inode_origin, is_directory_inode,
 };
-use pandofs_store::{Interrupt, LeaseWriter, LockMode, StoreError, Transaction};
+use pandofs_store::{Interrupt, LeaseWriter, StoreError, Transaction};
 use pandofs_transport::ShardId;
 use smallvec::SmallVec;
 
@@ -67,8 +67,6 @@ struct Mutation<'a, 'b> {
     excerpt: Option<Box<Excerpt>>,
     /// Set if the call can succeed only after these conflict copies are pinned.
     required_pins: &'a mut Vec<Location>,
-    /// The call adds the link of a replacement, which its client cannot derive from the reply.
-    has_revived_link: bool,
 }
 
 impl NamespaceService {
@@ -154,7 +152,6 @@ impl NamespaceService {
                 checked_file: None,
                 excerpt: None,
                 required_pins: &mut required_pins,
-                has_revived_link: false,
             };
             let response = create_response(run(&mut mutation))?;
             if matches!(response, Response::Redirect(_)) {
@@ -214,12 +211,6 @@ impl Mutation<'_, '_> {
     fn name_writer(&mut self, writer: Option<&LeaseWriter>, reply: &Reply) {
         let Some(writer) = writer else { return };
         let mut writer = Box::new(writer.clone());
-        if self.has_revived_link {
-            // The keys of listings are the only shared ones, and are recalled from the writer too.
-            for keys in [&mut writer.keys, &mut writer.released_keys] {
-                keys.retain(|key| key.least_mode == LockMode::Exclusive);
-            }
-        }
         match (reply, *self.new_inode) {
             (Reply::File(_), Some(file)) => writer.keys.push(get_inode_key(file).lease),
             (Reply::Attributes(_), Some(new)) => {

@@ -11,7 +11,7 @@ use smallvec::{SmallVec, smallvec};
 
 use super::Mutation;
 use crate::locks::get_group_lock;
-use crate::rows::{RowKey, VacatedRow};
+use crate::rows::{RowKey, decode_stored};
 
 impl Mutation<'_, '_> {
     /// Requests the row together with the entry of `location`, which saves a round trip to another shard.
@@ -52,9 +52,6 @@ impl Mutation<'_, '_> {
     fn read_vacated_row(&mut self, shard: ShardId, location: Location) -> Result<Option<VacatedName>, Interrupt> {
         let lock = get_group_lock(location.parent, NameHash::compute(&location.name));
         let key = RowKey::VacatedName(location).encode_inline();
-        Ok(self
-            .transaction
-            .get(shard, lock, LockMode::Exclusive, &key)?
-            .map(|value| VacatedRow::decode_stored(&value).name))
+        Ok(self.transaction.get(shard, lock, LockMode::Exclusive, &key)?.map(|value| decode_stored(&value)))
     }
 }

@@ -44,8 +44,6 @@ pub(crate) enum PeerRequest {
     IsInactive(Inode),
     /// `()`.
     KeepParent(Location),
-    /// `Vec<VacatedName>`.
-    ListRacedVacancies(Vec<Inode>),
 }
 
 #[derive(Serialize, Deserialize)]
@@ -94,7 +92,6 @@ impl NamespaceService {
             PeerRequest::KeepParent(location) => {
                 encode_result(Box::pin(self.run_internal_call(shard, &KeepParent { location })).await.map(drop))
             }
-            PeerRequest::ListRacedVacancies(inodes) => encode_result(self.list_raced_vacancies(shard, &inodes).await),
             PeerRequest::WaitForUnionScans => encode_result(self.wait_for_union_scans(shard).await),
         }
     }

@@ -36,7 +36,7 @@
 //! | `UnionScan` | `22` directory whose union or access has changed | the hash from which its `Collision` rows are outdated | each partition |
 //! | `UnionAccessRace` | `23` representative whose members give different access | [`AccessRace`] | its home |
 //! | `Successor` | `24` deleted member of a union that remained | a remaining member, and the timestamp of the deletion | each partition |
-//! | `VacatedName` | `29` parent hash name | [`VacatedRow`] | the partition of the name |
+//! | `VacatedName` | `29` parent hash name | [`VacatedName`](pandofs_crdt::VacatedName) | the partition of the name |
 //! | `Inactive` | `04` directory whose header is not live | empty | each partition of the directory |
 //!
 //! `File`, `Tombstone`, `Version`, `Link`, `Directory` and the attributes in `Header` are replicated state. The rest is derived from it,
@@ -59,7 +59,7 @@ use pandofs_crdt::{
     DirectoryState, DiscardedMove, Entry, FileKind, FileRecord, Location, NameGroup, StateChange, Timestamp, Version,
 };
 use pandofs_protocol::Displacement;
-use pandofs_runtime::codec::{DecodeError, decode, encode};
+use pandofs_runtime::codec::{decode, encode};
 use pandofs_runtime::probe;
 use pandofs_store::Row;
 use serde::de::DeserializeOwned;
@@ -75,24 +75,6 @@ pub struct LoggedMove {
 impl LoggedMove {
     /// The capacity of a shard's log.
     pub const SLOT_COUNT: u64 = 16_384;
-}
-
-#[derive(Clone, Copy, Serialize, Deserialize)]
-pub struct VacatedRow {
-    pub name: pandofs_crdt::VacatedName,
-    /// The timestamp of the merge that has found a write which raced the rename.
-    pub race_merged_at: Option<u64>,
-}
-
-impl VacatedRow {
-    /// A call stores only the `name`.
-    pub fn decode(value: &[u8]) -> Result<Self, DecodeError> {
-        decode(value).map(|name| Self { name, race_merged_at: None }).or_else(|_| decode(value))
-    }
-
-    pub(crate) fn decode_stored(value: &[u8]) -> Self {
-        Self::decode(value).expect("a stored row is valid")
-    }
 }
 
 /// The key of the site's inode tokens.

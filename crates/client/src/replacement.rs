@@ -104,7 +104,7 @@ impl Client {
         Ok(())
     }
 
-    /// Removes the temporary names of a failed transfer if a user has changed `file`, which may then need no replacement.
+    /// Removes the temporary names of a failed transfer if a user has changed or deleted `file`, which may then need no replacement.
     pub(crate) async fn cancel_transfer(
         &self,
         file: &IncompleteFile,
@@ -112,14 +112,21 @@ impl Client {
         replacement_name: &[u8],
     ) -> Result<(), Error> {
         let lost = file.get_lost_link();
-        let Some(current) = ignore_inaccessible(self.lookup(lost.parent, &lost.name).await)? else { return Ok(()) };
-        if current.inode != file.inode || !is_changed(&current, expected) {
+        let current = ignore_inaccessible(self.get_attributes(file.inode).await)?.filter(|each| each.link_count > 0);
+        let has_lost_link = ignore_inaccessible(self.lookup_entry(lost.parent, &lost.name).await)?
+            .is_some_and(|each| each.inode == file.inode);
+        let had_name = file.list_locations().iter().any(|link| *link != lost);
+        let is_deleted = current
+            .is_none_or(|each| had_name && has_lost_link && each.link_count == 1 && !is_changed(&each, expected));
+        if !is_deleted && current.is_some_and(|each| !is_changed(&each, expected)) {
             return Ok(());
         }
         let copy = self.lookup(lost.parent, replacement_name).await?;
         if copy.link_count == 1 {
             self.remove_unchanged_file(lost.parent, replacement_name, copy.into()).await?;
-            if current.link_count > 1 {
+            if let Some(current) = current.filter(|_| has_lost_link)
+                && (current.link_count > 1 || is_deleted && !self.has_open_handles(file.inode).await?)
+            {
                 self.remove_unchanged_file(lost.parent, &lost.name, current.into()).await?;
             }
         }

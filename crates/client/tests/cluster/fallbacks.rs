@@ -372,7 +372,8 @@ fn an_alternative_version_is_saved_although_other_files_have_its_name() {
 /// The change starts at each step of the transfer of the file's name to a new inode, and after it.
 #[test]
 fn a_change_that_races_the_replacement_of_a_lost_file_is_kept() {
-    for (change, step) in ["mv", "chmod", "save"].into_iter().flat_map(|change| (0..12).map(move |step| (change, step)))
+    for (change, step) in
+        ["mv", "chmod", "save", "rm"].into_iter().flat_map(|change| (0..12).map(move |step| (change, step)))
     {
         run_test(7, async |fixture| {
             let [user, writer] = [AUSTIN, MUNICH].map(|site| fixture.create_client(site));
@@ -395,12 +396,17 @@ fn a_change_that_races_the_replacement_of_a_lost_file_is_kept() {
                 }
                 match change {
                     "mv" => rename_path(&user, "f", "d/f").await,
+                    "rm" => user.remove_file(Inode::ROOT, b"f").await.unwrap(),
                     "chmod" => set_mode(&user, b"f", 0o600).await,
                     _ => user.write_file(b"f", b"saved").await.unwrap(),
                 }
             };
             let (reports, ()) = futures_util::future::join(retire_munich(&fixture), change_file).await;
 
+            if change == "rm" {
+                let names = list_names(&user, Inode::ROOT).await;
+                return assert!(names.iter().all(|name| !name.starts_with('f')), "rm {step}: {names:?}");
+            }
             // A save that has opened the file before the transfer continues in the reported file, like any open handle.
             let handle_path = reports.last().and_then(|report| report.handle_path.as_deref());
             let path: &[u8] = if change == "mv" { b"d/f" } else { handle_path.unwrap_or(b"f") };

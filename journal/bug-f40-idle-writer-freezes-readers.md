@@ -13,6 +13,8 @@ Found by a model tester.
   to a mapping and split a locked transaction. `ftruncate` compared sizes on the other version, and two locked appenders of one
   site ended in two files. A second kernel inode for readers was not built: mappings and `inotify` would no longer connect them
   with the writers.
+- **No fix with one kernel inode.** The writer must keep its size, and the reader must get the new one. Their `fstat` calls send the
+  same request, without a handle, and can come from one thread. [Views](remote-version-views.md) do not change that.
 - **Test.** `idle_writer_freezes_readers.py`; `idle_editor_freezes_readers.py` is expected to fail. The regressions:
   `old_writer_drops_stores_of_new_mapping.py`, `old_writer_reverts_locked_handle.py`, `ftruncate_beside_reader_has_no_effect.py`,
   `locked_writers_of_one_site_split.py`.

@@ -9,5 +9,8 @@ Found by a model tester.
 - **Rejected.** Leases that never expire, or a mark only for expired ones: leases do not survive a change of leader. An error for
   every purged file would drop an edit that races a remote delete.
 - **Cost.** About 9 bytes for each local delete, for 30 days. Without a bound the metadata would never shrink, so a mount that
-  is silent for longer still revives the file. So does the writer of a file that had pinned conflict copies.
-- **Test.** `deleted_file_returns_after_lease.py`, `a_local_unlink_holds_until_the_purge_log_expires`.
+  is silent for longer still revives the file.
+- **Conflict copies.** A writer of a file with pinned copies can belong in one of them, so the log first omitted such files. It now has
+  their last version, whose writer cannot. One on an older version still revives the file: the purge has removed the lineage that would tell.
+- **Test.** `deleted_file_returns_after_lease.py`, `deleted_file_with_copy_returns.py`, and `a_local_unlink_holds_until_the_purge_log_expires`,
+  which also shows the return after 31 days. `deleted_newer_file_with_copy_returns.py` is expected to fail.

@@ -12,3 +12,5 @@ Listed as a known defect of 0.2.0.
 - **Test.** `an_attempt_that_its_release_has_overtaken_claims_nothing`. The runs of 30 minutes were not repeated.
 - **Attempt.** Eight processes each mapped a file every 1.6 s, while a second mount kept reading them. On 0.2.0, without faults, the slowest of
   389,573 reads took 0.05 s. So no case shows the defect, and the fix is unconfirmed.
+- **Second attempt.** The same with 16 files for 130 s, while a random node was paused for 0.3 to 1.5 s about every 4 s, so that attempts were
+  repeated. The slowest read took 0.9 s of 56,017 on 0.2.0, and 1.0 s of 54,058 on 0.3.0. Each slow one ended within 0.7 s of a pause.

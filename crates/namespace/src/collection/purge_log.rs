@@ -1,13 +1,14 @@
 //! The purged files whose last name this site has removed. A writer whose lease has expired must not bring those back.
 //!
 //! Each purge adds a row to its shard. The key is [`SITE_LOCAL_TAG`], `02` and the timestamp of the purge; the value is a
-//! sorted list of inodes.
+//! sorted list of inodes. Files with detached conflict copies are in a second row, whose key ends in [`VERSIONS_SUFFIX`]. It has
+//! the visible version of each, because the saves of a writer on any other can belong in a copy.
 
 use std::time::Duration;
 
 use bytes::Bytes;
 use pandofs_crdt::{FileKind, FileRecord, Inode};
-use pandofs_protocol::{Call, CommitOutcome, FileLocation, Reply, Response, Revive};
+use pandofs_protocol::{Call, CommitOutcome, FileLocation, Reply, Response, Revive, VersionId};
 use pandofs_runtime::codec::encode;
 use pandofs_storage::{KeyRange, ScanLimit, Table};
 use pandofs_store::{SITE_LOCAL_TAG, Store, StoreError, Write, WriteBatch};
@@ -18,6 +19,7 @@ use crate::rows::decode_stored;
 use crate::service::NamespaceService;
 
 const PURGE_LOG_TAG: u8 = 2;
+const VERSIONS_SUFFIX: u8 = 1;
 const RETENTION_TIME: Duration = Duration::from_secs(30 * 24 * 3600);
 const PAGE_LIMIT: ScanLimit = ScanLimit { row_count: 1024, byte_count: 1 << 18 };
 
@@ -25,28 +27,33 @@ fn encode_key(timestamp: u64) -> Bytes {
     [&[SITE_LOCAL_TAG, PURGE_LOG_TAG][..], &timestamp.to_be_bytes()].concat().into()
 }
 
-/// The row of one purge.
+/// The rows of one purge.
 #[derive(Default)]
-pub(super) struct PurgeLogRow(Vec<Inode>);
+pub(super) struct PurgeLogRow(Vec<Inode>, Vec<(Inode, VersionId)>);
 
 impl PurgeLogRow {
-    /// Omits a file with detached conflict copies, because the saves of its writers can belong in one of those.
     pub fn add_file(&mut self, inode: Inode, record: FileRecord, site: SiteId, mut table: &Table) {
         let file = File { inode, record, is_copy: false };
         let Ok(location) = file.load_location(site, &mut table);
-        if location.is_local_unlink
-            && file.record.kind == FileKind::Regular
-            && file.record.attributes.ownership.get_detached_copies().is_empty()
-        {
+        if !location.is_local_unlink || file.record.kind != FileKind::Regular {
+            return;
+        }
+        if file.record.attributes.ownership.get_detached_copies().is_empty() {
             self.0.extend(file.record.predecessors.iter().chain([&inode]));
+        } else {
+            self.1.extend(file.record.get_head_version().map(|version| (inode, version.timestamp)));
         }
     }
 
     pub fn write_row(mut self, store: &Store, writes: &mut WriteBatch) {
+        let create_key = || encode_key(store.router.clock.generate_timestamp());
         if !self.0.is_empty() {
             self.0.sort_unstable();
-            writes
-                .push(Write::Put { key: encode_key(store.router.clock.generate_timestamp()), value: encode(&self.0) });
+            writes.push(Write::Put { key: create_key(), value: encode(&self.0) });
+        }
+        if !self.1.is_empty() {
+            let key = [&create_key()[..], &[VERSIONS_SUFFIX]].concat().into();
+            writes.push(Write::Put { key, value: encode(&self.1) });
         }
     }
 }
@@ -76,7 +83,11 @@ impl NamespaceService {
             let scan_page = || self.state.get_table(shard).scan(&range, PAGE_LIMIT);
             let rows = self.store.reads.read(shard, |_| Ok(scan_page())).await?;
             let Some((last_key, _)) = rows.last() else { return Ok(None) };
-            if rows.iter().any(|(_, value)| decode_stored::<Vec<Inode>>(value).binary_search(&inode).is_ok()) {
+            let has_file = |(key, value): &(Bytes, Bytes)| match key.len() > encode_key(0).len() {
+                true => decode_stored::<Vec<(Inode, VersionId)>>(value).contains(&(inode, commit.base)),
+                false => decode_stored::<Vec<Inode>>(value).binary_search(&inode).is_ok(),
+            };
+            if rows.iter().any(has_file) {
                 let location = FileLocation {
                     inode,
                     parent: Inode::ROOT,

@@ -367,7 +367,9 @@ impl File {
         self.record_read();
         let range = offset.min(self.get_size())..offset.saturating_add(length as u64).min(self.get_size());
         let earlier = (fills_cache && self.state.editor.has_append()).then(|| self.state.editor.take_snapshot(&range));
+        let commit = self.state.pages.reads.running_commits.clone();
         caller.commit_appends(&self.state, fills_cache).await?;
+        drop(commit);
         Ok(async move {
             // The cache would pad a shorter version to its old size. The rebase drops these pages anyway.
             if let Some(earlier) = earlier.filter(|_| self.get_size() < range.end) {

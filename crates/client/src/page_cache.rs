@@ -276,6 +276,9 @@ impl Client {
     pub(crate) async fn clear_base(&self, state: &Rc<FileState>) {
         let _guard = state.pages.edit_lock.lock().await;
         let old = state.take_cached_snapshot(&WHOLE_FILE);
+        for cache in state.pages.list_caches() {
+            cache.keep_longer_content(state.editor.take_snapshot(&WHOLE_FILE), state.editor.get_size());
+        }
         state.editor.clear_base();
         self.finish_base_change(state, old);
     }

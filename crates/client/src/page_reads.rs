@@ -11,14 +11,14 @@ use std::time::Duration;
 use pandofs_runtime::{HashMap, SharedRuntime};
 
 use crate::file_state::FileState;
-use crate::{Client, ThreadId, ThreadState};
+use crate::{Client, File, ThreadId, ThreadState};
 
 /// The time that a thread is given to ask for its next pages.
 const PAUSE_TIME: Duration = Duration::from_millis(10);
 /// Bounds the wait for a reader that never pauses.
 const MAX_WAIT_TIME: Duration = Duration::from_secs(1);
-/// Bounds the wait for system calls that keep fetching pages.
-const MAX_CALL_WAIT_TIME: Duration = Duration::from_secs(5);
+/// Bounds the further wait for system calls that keep fetching pages.
+const MAX_CALL_WAIT_TIME: Duration = Duration::from_secs(4);
 /// A system call counts as ended this long after its last request.
 const RUNNING_CALL_TIMEOUT: Duration = Duration::from_secs(2);
 /// The same if its thread is blocked, which can be for a lock that the waiter holds.
@@ -26,19 +26,26 @@ const BLOCKED_CALL_TIMEOUT: Duration = Duration::from_millis(250);
 /// Far more processor time than a system call takes, and than it takes for each byte.
 const CALL_RUN_TIME: Duration = Duration::from_millis(1);
 const RUN_NANOSECONDS_PER_BYTE: u64 = 10;
-const CALL_POLL_INTERVAL: Duration = Duration::from_millis(2);
+/// A thread also sleeps while its request is on the way to the client.
+const MIN_SLEEP_TIME: Duration = Duration::from_millis(3);
+const CALL_POLL_INTERVAL: Duration = Duration::from_millis(1);
 
 /// A `read` system call that may not have returned.
+#[derive(Default)]
 struct ReadCall {
     request_time: Duration,
     /// The processor time of the thread at its first sample since then.
     run_time: Option<Duration>,
+    /// Since when each sample has found it asleep.
+    sleep_time: Option<Duration>,
 }
 
 #[derive(Default)]
 pub(crate) struct PageReads {
     calls: RefCell<HashMap<ThreadId, ReadCall>>,
     running_count: Cell<usize>,
+    /// A read holds a clone while it commits appends. It is not running yet, because a refresh can hold the lock that it needs.
+    pub running_commits: Rc<()>,
     /// The thread and the end of the last read.
     last: Cell<Option<(ThreadId, Duration)>>,
     /// The end of the last read of any other thread.
@@ -59,7 +66,7 @@ impl Drop for RunningRead<'_> {
             .calls
             .borrow_mut()
             .entry(thread)
-            .and_modify(|call| *call = ReadCall { request_time: now, run_time: None });
+            .and_modify(|call| *call = ReadCall { request_time: now, ..ReadCall::default() });
     }
 }
 
@@ -70,7 +77,7 @@ impl PageReads {
         if calls.len() == calls.capacity() {
             calls.retain(|_, call| now < call.request_time + RUNNING_CALL_TIMEOUT);
         }
-        calls.insert(thread, ReadCall { request_time: now, run_time: None });
+        calls.insert(thread, ReadCall { request_time: now, ..ReadCall::default() });
         drop(calls);
         drop(self.start_read(runtime, thread));
     }
@@ -102,33 +109,45 @@ impl PageReads {
 impl Client {
     /// Completes once no other thread is in a read of the pages of `state`, or the file has an edit, for which a read can wait.
     pub(crate) async fn wait_for_page_reads(&self, state: &FileState) {
+        state.pages.reads.wait_for_pause(self.get_runtime(), self.thread).await;
+        self.wait_for_read_calls(state, || state.is_dirty() || Rc::strong_count(&state.running_edits) > 1).await;
+    }
+
+    async fn wait_for_read_calls(&self, state: &FileState, is_cancelled: impl Fn() -> bool) {
         let (reads, runtime) = (&state.pages.reads, self.get_runtime());
         let deadline = runtime.get_monotonic_time() + MAX_CALL_WAIT_TIME;
-        reads.wait_for_pause(runtime, self.thread).await;
         let Some(model) = self.shared.process_model.get() else { return };
         let max_run_time =
             CALL_RUN_TIME + Duration::from_nanos(state.editor.get_size().saturating_mul(RUN_NANOSECONDS_PER_BYTE));
+        let is_filling = || reads.running_count.get() > 0 || Rc::strong_count(&reads.running_commits) > 1;
         let is_running = |thread: &ThreadId, call: &mut ReadCall| {
-            let age = runtime.get_monotonic_time() - call.request_time;
+            let now = runtime.get_monotonic_time();
+            let (age, sleep_time) = (now - call.request_time, call.sleep_time.take());
             *thread != self.thread
                 && age < RUNNING_CALL_TIMEOUT
                 && match model.get_thread_state(*thread) {
                     ThreadState::Runnable { run_time } => {
                         run_time < *call.run_time.get_or_insert(run_time) + max_run_time
                     }
-                    ThreadState::Blocked => age < BLOCKED_CALL_TIMEOUT,
-                    ThreadState::Sleeping => age < PAUSE_TIME,
+                    ThreadState::Blocked => is_filling() || age < BLOCKED_CALL_TIMEOUT,
+                    ThreadState::Sleeping => {
+                        is_filling() || now < *call.sleep_time.insert(sleep_time.unwrap_or(now)) + MIN_SLEEP_TIME
+                    }
                 }
         };
-        while !state.is_dirty()
-            && Rc::strong_count(&state.running_edits) == 1
-            && runtime.get_monotonic_time() < deadline
-        {
+        while !is_cancelled() && runtime.get_monotonic_time() < deadline {
             reads.calls.borrow_mut().retain(is_running);
             if reads.calls.borrow().is_empty() {
                 return;
             }
             runtime.sleep(CALL_POLL_INTERVAL).await;
         }
+    }
+}
+
+impl File {
+    /// Completes once the system calls of [`Self::record_cached_read`] have returned. No new ones may start meanwhile.
+    pub async fn wait_for_cached_reads(&self, is_cancelled: impl Fn() -> bool) {
+        self.client.with_thread(ThreadId::UNKNOWN).wait_for_read_calls(&self.state, is_cancelled).await;
     }
 }

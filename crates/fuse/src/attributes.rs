@@ -36,6 +36,7 @@ impl Context {
             {
                 self.use_file(&file).record_read();
             }
+            file.wait_for_lowered_size(self.client.get_runtime()).await;
             self.use_file(&file).record_cached_read();
         }
         Ok(self.create_attribute_reply(node.0, attributes))

@@ -203,7 +203,8 @@ impl Context {
             let data = read.await.inspect_err(record_failure)?;
             file.node.has_pages.set(true);
             // The kernel would pad a shorter version to its old size. An invalidation follows.
-            let longer = file.node.longer_content.borrow().clone().filter(|_| fills_cache);
+            let size = if data.len() < length as usize { offset + data.len() as u64 } else { file.get_size() };
+            let longer = file.node.excess_sizes.find_longer_content(size).filter(|_| fills_cache);
             if let Some((content, size)) = longer.as_deref().filter(|(_, size)| offset < *size)
                 && let Ok(data) = content.read_padded(&(offset..range.end.min(*size))).await
             {
@@ -250,7 +251,10 @@ impl Context {
             return Ok(file.write_back_pages(offset, data).await.map(|()| length as u32)?);
         }
         node.record_size_request(self.thread_id);
-        node.longer_content.take();
+        // A direct write returns after the invalidation that drops them.
+        if !file.is_direct {
+            node.excess_sizes.drop_longer_contents();
+        }
         let guard = if file.is_direct { None } else { Some(node.cached_write_lock.lock().await) };
         if guard.is_some() {
             node.cached_write_offset.set(offset);
@@ -286,11 +290,13 @@ impl Context {
                 self.use_file(&file).sync().await?;
             }
         }
-        node.record_size(end);
+        let runtime = self.client.get_runtime();
         // The kernel has appended at the end of a longer version.
         if end > file.get_size() {
-            node.clone().start_invalidation(0, file.get_size());
+            file.undo_excess_size(runtime, file.is_direct).await;
         }
+        node.record_size(end);
+        node.excess_sizes.record_write_reply(self.thread_id, runtime.get_monotonic_time());
         Ok(length as u32)
     }
 

@@ -14,6 +14,7 @@ mod credentials;
 mod directories;
 mod entries;
 mod errno;
+mod excess_sizes;
 mod file_nodes;
 mod files;
 mod filesystem;

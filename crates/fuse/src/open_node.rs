@@ -15,6 +15,7 @@ use pandofs_runtime::LocalBoxFuture;
 use tokio::sync::{Mutex, RwLock, watch};
 
 use crate::context::MountState;
+use crate::excess_sizes::ExcessSizes;
 use crate::files::OpenFile;
 use crate::kernel_cache::NotificationKind;
 use crate::nodes::NodeId;
@@ -56,8 +57,7 @@ pub(crate) struct OpenNode {
     target_size: Arc<TargetSize>,
     /// The largest size that the kernel can have.
     max_size: Cell<u64>,
-    /// The content and the size from before another mount shortened the file, until the kernel has the new size.
-    pub longer_content: RefCell<Option<Rc<(Snapshot, u64)>>>,
+    pub excess_sizes: ExcessSizes,
     /// The time until which it leaves the pages to the kernel.
     deferred_until: Cell<Option<Duration>>,
     size_requests: Cell<SizeRequests>,
@@ -90,7 +90,7 @@ impl OpenNode {
         Rc::new(Self {
             id,
             max_size: Cell::new(mount.file_nodes.find_sent_size(id).unwrap_or(0)),
-            longer_content: RefCell::default(),
+            excess_sizes: ExcessSizes::default(),
             mount,
             handles: RefCell::default(),
             queued_invalidation: Cell::new(None),
@@ -209,17 +209,20 @@ impl OpenNode {
         self.record_truncation(size);
     }
 
-    async fn lower_size(self: &Rc<Self>) {
+    /// Returns `false` if the kernel has not got the size.
+    async fn lower_size(self: &Rc<Self>) -> bool {
         let (size, max_size) = (self.find_handle(|_| true).map(|file| file.get_size()), self.max_size.get());
         let is_outdated = self.has_outdated_ownership.take() || size.is_some_and(|size| size < max_size);
         // The reply to a running truncation has the size.
         if let Some(size) = size.filter(|_| is_outdated && self.truncation_lock.try_write().is_ok()) {
             self.reset_size(size);
+            self.excess_sizes.wait_for_last_write(self.mount.client.get_runtime()).await;
             if !self.mount.send_size(self).await {
                 self.record_size(max_size);
+                return false;
             }
         }
-        self.longer_content.take();
+        true
     }
 
     async fn send_invalidations(self: Rc<Self>) {
@@ -231,7 +234,7 @@ impl OpenNode {
         while let Some(offset) = self.queued_invalidation.take() {
             let (count, id, notifications) =
                 (self.requested_count.get(), self.id, self.mount.page_notifications.clone());
-            self.lower_size().await;
+            self.excess_sizes.run_lowering(&self, self.lower_size()).await;
             if offset == 0 {
                 self.stalled_reads.restart_reads();
             }
@@ -255,8 +258,8 @@ impl PageCache for OpenNode {
 
     fn keep_longer_content(&self, content: Snapshot, size: u64) {
         // A write-back would save these bytes.
-        if self.find_handle(|file| file.is_mappable).is_none() && !self.is_being_invalidated() {
-            self.longer_content.replace(Some(Rc::new((content, size))));
+        if self.find_handle(|file| file.is_mappable).is_none() {
+            self.excess_sizes.keep_longer_content(content, size);
         }
     }
 

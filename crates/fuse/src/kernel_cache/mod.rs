@@ -25,6 +25,7 @@ use tokio::sync::{Notify, oneshot};
 
 pub(crate) use self::grants::Dentry;
 use self::grants::{Grants, Recipient, Subject};
+pub(crate) use self::late_replies::APPLY_TIME;
 use self::late_replies::LateReplies;
 pub(crate) use self::permits::NotificationKind;
 use self::permits::NotificationPermits;

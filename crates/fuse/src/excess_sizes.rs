@@ -1,0 +1,120 @@
+//! Keeps reads from the page cache apart from a kernel size that exceeds the file's, up to which the kernel would return zeros.
+//!
+//! If another mount has shortened a file, a read that is running gets the longer content. An append that has taken its offset
+//! from the old size raises the size again when it returns, so no read runs from then until the size has been lowered.
+
+use std::cell::{Cell, RefCell};
+use std::collections::VecDeque;
+use std::rc::Rc;
+use std::sync::Arc;
+use std::time::Duration;
+
+use pandofs_client::{PageCache, Snapshot, ThreadState};
+use pandofs_runtime::SharedRuntime;
+use tokio::sync::RwLock;
+
+use crate::files::OpenFile;
+use crate::kernel_cache::APPLY_TIME;
+use crate::open_node::OpenNode;
+use crate::processes::read_thread_state;
+
+const POLL_INTERVAL: Duration = Duration::from_millis(1);
+/// For a writer that gets no processor.
+const RUNNABLE_WRITER_TIMEOUT: Duration = Duration::from_secs(2);
+/// For one that is blocked, which can be for a page or lock whose holder waits for the invalidation.
+const BLOCKED_WRITER_TIMEOUT: Duration = Duration::from_millis(50);
+/// A read repeats a failed lookup of the size for this long.
+const LOOKUP_RETRY_TIMEOUT: Duration = Duration::from_secs(2);
+const LOOKUP_RETRY_DELAY: Duration = Duration::from_millis(5);
+
+#[derive(Default)]
+pub(crate) struct ExcessSizes {
+    /// The content and the size from before each shortening that the kernel has yet to learn.
+    longer_contents: RefCell<VecDeque<Rc<(Snapshot, u64)>>>,
+    /// Fair, so reads and appends take turns.
+    read_lock: Arc<RwLock<()>>,
+    /// The thread and the time of the last reply to a write.
+    last_write: Cell<Option<(u32, Duration)>>,
+    /// The last lookup of the size was given up.
+    has_failed_lookup: Cell<bool>,
+}
+
+impl ExcessSizes {
+    pub fn keep_longer_content(&self, content: Snapshot, size: u64) {
+        self.longer_contents.borrow_mut().push_back(Rc::new((content, size)));
+    }
+
+    /// What the kernel can take for the content of a file that now has `size`.
+    pub fn find_longer_content(&self, size: u64) -> Option<Rc<(Snapshot, u64)>> {
+        self.longer_contents.borrow().iter().find(|content| content.1 > size).cloned()
+    }
+
+    pub fn drop_longer_contents(&self) {
+        self.longer_contents.take();
+    }
+
+    pub fn record_write_reply(&self, thread_id: u32, now: Duration) {
+        self.last_write.set(Some((thread_id, now)));
+    }
+
+    /// Runs `lowering`, which returns whether the kernel has the current size, and drops the contents that have preceded it.
+    pub async fn run_lowering(&self, node: &OpenNode, lowering: impl Future<Output = bool>) {
+        let contents = self.longer_contents.borrow().clone();
+        self.has_failed_lookup.set(!lowering.await);
+        if let Some(file) = node.find_handle(|_| self.has_failed_lookup.get() && !contents.is_empty()) {
+            file.wait_for_cached_reads(|| !node.stalled_reads.is_empty()).await;
+        }
+        self.longer_contents.borrow_mut().retain(|kept| !contents.iter().any(|content| Rc::ptr_eq(content, kept)));
+    }
+
+    /// Completes once the last write has raised the kernel's size, which its thread does when it runs again.
+    pub async fn wait_for_last_write(&self, runtime: &SharedRuntime) {
+        let Some((thread_id, reply_time)) = self.last_write.take() else { return };
+        let mut first_run_time = None;
+        loop {
+            let age = runtime.get_monotonic_time() - reply_time;
+            let is_pending = age < RUNNABLE_WRITER_TIMEOUT
+                && match read_thread_state(thread_id) {
+                    ThreadState::Runnable { run_time } => {
+                        run_time < *first_run_time.get_or_insert(run_time) + APPLY_TIME
+                    }
+                    ThreadState::Blocked => age < BLOCKED_WRITER_TIMEOUT,
+                    ThreadState::Sleeping => false,
+                };
+            if !is_pending {
+                return;
+            }
+            runtime.sleep(POLL_INTERVAL).await;
+        }
+    }
+}
+
+impl OpenFile {
+    /// Call before the reply to the first request of a read. A lookup of the size fails if a call that has locked the root
+    /// waits for its invalidation, so the next one can succeed.
+    pub async fn wait_for_lowered_size(&self, runtime: &SharedRuntime) {
+        let (sizes, deadline) = (&self.node.excess_sizes, runtime.get_monotonic_time() + LOOKUP_RETRY_TIMEOUT);
+        let _guard = sizes.read_lock.read().await;
+        while sizes.has_failed_lookup.get() && runtime.get_monotonic_time() < deadline {
+            runtime.sleep(LOOKUP_RETRY_DELAY).await;
+            self.node.clone().start_invalidation(0, self.get_size());
+            self.node.wait_for_invalidation().await;
+        }
+        sizes.has_failed_lookup.set(false);
+    }
+
+    /// Call just before the reply to a write after which the size in the kernel exceeds that of the file.
+    /// `excludes_reads` must not be set for a cached write, whose locked page a read can be waiting for.
+    pub async fn undo_excess_size(&self, runtime: &SharedRuntime, excludes_reads: bool) {
+        let (node, mut guard) = (self.node.clone(), None);
+        if excludes_reads {
+            guard = Some(node.excess_sizes.read_lock.clone().write_owned().await);
+            self.wait_for_cached_reads(|| !node.stalled_reads.is_empty()).await;
+        }
+        node.clone().start_invalidation(0, self.get_size());
+        runtime.spawn(async move {
+            node.wait_for_invalidation().await;
+            drop(guard);
+        });
+    }
+}

@@ -13,5 +13,7 @@ Found by a model tester.
 - **Limits.** A write-back can wait for a page that another edit, or a read from another site, has locked. Where that is possible, the commit
   goes on after eight attempts of 0.5 s. A commit inside a request on a mapped file cannot wait for that file's own stores. Stores to two
   mappings have no order, because the kernel reports none.
+- **Regression.** A model tester found that two appends to mapped files waited 4 s for each other's locked pages. A request that blocks the write-back of its own
+  file now skips the files of other such requests, whose stores it can therefore precede.
 - **Cost.** While another file is open with `O_RDWR` and has cached pages, a commit reads `/proc/TID/maps` of its writers, and drops the pages that they map.
-- **Test.** `write_precedes_mapped_stores` and `close_precedes_mapped_stores` in `tests/cases`.
+- **Test.** `write_precedes_mapped_stores`, `close_precedes_mapped_stores` and `mapped_files_stall_each_other` in `tests/cases`.

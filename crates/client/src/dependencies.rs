@@ -31,10 +31,17 @@ impl ThreadId {
 pub enum ThreadState {
     /// `run_time` is its processor time so far.
     Runnable { run_time: Duration },
-    /// In an uninterruptible sleep, as for a page or a lock.
+    /// Waiting for a page, for a lock, or for a request that is not being served.
     Blocked,
     /// Also stopped, ended or unknown.
     Sleeping,
+}
+
+/// The processor time of a thread, in hundredths of a second.
+#[derive(Clone, Copy)]
+pub struct TickCounts {
+    pub user: u64,
+    pub system: u64,
 }
 
 /// What a mount knows about the processes behind its calls.
@@ -52,6 +59,10 @@ pub trait ProcessModel {
 
     fn get_thread_state(&self, _thread: ThreadId) -> ThreadState {
         ThreadState::Sleeping
+    }
+
+    fn get_tick_counts(&self, _thread: ThreadId) -> LocalBoxFuture<'_, Option<TickCounts>> {
+        Box::pin(async { None })
     }
 
     /// The number of writing system calls from which `thread` has returned, if that is known.

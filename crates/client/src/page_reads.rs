@@ -11,7 +11,7 @@ use std::time::Duration;
 use pandofs_runtime::{HashMap, SharedRuntime};
 
 use crate::file_state::FileState;
-use crate::{Client, File, ThreadId, ThreadState};
+use crate::{Client, File, ProcessModel, ThreadId, ThreadState, TickCounts};
 
 /// The time that a thread is given to ask for its next pages.
 const PAUSE_TIME: Duration = Duration::from_millis(10);
@@ -28,6 +28,9 @@ const CALL_RUN_TIME: Duration = Duration::from_millis(1);
 const RUN_NANOSECONDS_PER_BYTE: u64 = 10;
 /// A thread also sleeps while its request is on the way to the client.
 const MIN_SLEEP_TIME: Duration = Duration::from_millis(3);
+/// A thread that has spent this many ticks in user mode has returned. Fewer can be an error of rounding.
+const MIN_USER_TICK_COUNT: u64 = 4;
+const TICK_TIME: Duration = Duration::from_millis(10);
 const CALL_POLL_INTERVAL: Duration = Duration::from_millis(1);
 
 /// A `read` system call that may not have returned.
@@ -38,6 +41,8 @@ struct ReadCall {
     run_time: Option<Duration>,
     /// Since when each sample has found it asleep.
     sleep_time: Option<Duration>,
+    /// At their first sample.
+    tick_counts: Option<TickCounts>,
 }
 
 #[derive(Default)]
@@ -85,6 +90,22 @@ impl PageReads {
     pub fn start_read<'a>(&'a self, runtime: &'a SharedRuntime, thread: ThreadId) -> RunningRead<'a> {
         self.running_count.update(|count| count + 1);
         RunningRead(self, runtime, thread)
+    }
+
+    /// Forgets the calls whose threads compute in user mode.
+    async fn end_computing_calls(&self, model: &dyn ProcessModel) {
+        let threads = Vec::from_iter(self.calls.borrow().keys().copied());
+        for thread in threads {
+            let Some(counts) = model.get_tick_counts(thread).await else { continue };
+            let mut calls = self.calls.borrow_mut();
+            let Some(first) = calls.get_mut(&thread).map(|call| *call.tick_counts.get_or_insert(counts)) else {
+                continue;
+            };
+            let (user, system) = (counts.user.saturating_sub(first.user), counts.system.saturating_sub(first.system));
+            if user >= MIN_USER_TICK_COUNT && user > system {
+                calls.remove(&thread);
+            }
+        }
     }
 
     /// The earlier reads of `caller` are known to have ended.
@@ -139,6 +160,9 @@ impl Client {
             reads.calls.borrow_mut().retain(is_running);
             if reads.calls.borrow().is_empty() {
                 return;
+            }
+            if max_run_time > TICK_TIME * MIN_USER_TICK_COUNT as u32 {
+                reads.end_computing_calls(&**model).await;
             }
             runtime.sleep(CALL_POLL_INTERVAL).await;
         }

@@ -14,6 +14,7 @@ use crate::credentials::{get_primary_credentials, read_credentials};
 use crate::directories::ListingReply;
 use crate::errno::Failure;
 use crate::interrupt::{SignalFilter, run_until, wait_for_termination_signal};
+use crate::kernel_cache::decrement_count;
 use crate::nodes::NodeId;
 use crate::reply::Reply;
 
@@ -217,7 +218,9 @@ impl Adapter {
                 let request = mount.kernel_cache.start_request();
                 mount.polling.record_request(thread_id, request.start_time);
                 mount.polling.expect_event();
+                *mount.request_counts.borrow_mut().entry(thread_id).or_default() += 1;
                 task(Context { client, mount: mount.clone(), thread_id, request, previous_lookup }, signals).await;
+                decrement_count(&mount.request_counts, thread_id);
                 mount.interrupts.remove_request(request_id);
                 mount.polling.expect_event();
             })

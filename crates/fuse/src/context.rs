@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use futures_util::future::join_all;
 use pandofs_client::{Client, Error};
-use pandofs_runtime::HashSet;
+use pandofs_runtime::{HashMap, HashSet};
 
 use crate::credentials::RecentCredentials;
 use crate::directories::OpenDirectory;
@@ -43,6 +43,8 @@ pub(crate) struct MountState {
     pub last_lookups: LastLookups,
     /// The threads whose last open was refused, so that the kernel repeats it.
     pub refused_threads: RefCell<HashSet<u32>>,
+    /// The number of running requests of each thread.
+    pub request_counts: RefCell<HashMap<u32, usize>>,
     pub denials: Denials,
     pub polling: Polling,
     pub splices: Splices,
@@ -84,6 +86,7 @@ impl MountState {
             last_attributes: LastAttributes::default(),
             last_lookups: LastLookups::default(),
             refused_threads: RefCell::default(),
+            request_counts: RefCell::default(),
             denials: Denials::default(),
             polling: Polling::default(),
             splices,

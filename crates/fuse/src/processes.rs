@@ -6,7 +6,7 @@ use std::rc::{Rc, Weak};
 use std::time::Duration;
 
 use futures_util::future::join_all;
-use pandofs_client::{Error, File, PageCache, ProcessModel, ThreadId, ThreadState};
+use pandofs_client::{Error, File, PageCache, ProcessModel, ThreadId, ThreadState, TickCounts};
 use pandofs_runtime::{HashMap, HashSet, LocalBoxFuture};
 
 use crate::context::MountState;
@@ -33,6 +33,8 @@ pub(crate) struct Processes {
     recorded_lineages: RefCell<[HashMap<ThreadId, Lineage>; 2]>,
     maps_reader: ProcessFileReader,
     counters_reader: ProcessFileReader,
+    /// The content ids of the files whose requests wait for a write-back, and can have locked pages.
+    locked_contents: RefCell<Vec<Weak<u64>>>,
 }
 
 impl Processes {
@@ -44,6 +46,7 @@ impl Processes {
             recorded_lineages: RefCell::default(),
             maps_reader: ProcessFileReader::new(MAX_READER_THREAD_COUNT, MAPS_TIMEOUT),
             counters_reader: ProcessFileReader::new(MAX_READER_THREAD_COUNT, COUNTERS_TIMEOUT),
+            locked_contents: RefCell::default(),
         }
     }
 
@@ -121,14 +124,26 @@ impl Processes {
     async fn write_back_nodes(&self, caller: ThreadId, saved_content: Option<u64>, locked_content: Option<u64>) {
         let Some(mount) = self.mount.upgrade() else { return };
         let mut mappings = HashMap::default();
-        for node in mount.file_nodes.list_mappable_nodes() {
-            if node.find_handle(|file| Some(file.get_content_id()) == locked_content).is_some() {
+        let (nodes, locked_content) = (mount.file_nodes.list_mappable_nodes(), locked_content.map(Rc::new));
+        self.locked_contents.borrow_mut().retain(|content| content.strong_count() > 0);
+        self.locked_contents.borrow_mut().extend(locked_content.iter().map(Rc::downgrade));
+        // Two requests that each block the write-back of their file must not wait for each other.
+        let is_skipped = |node: &OpenNode| {
+            let is_locked = |file: &OpenFile| {
+                self.locked_contents.borrow().iter().filter_map(Weak::upgrade).any(|id| *id == file.get_content_id())
+            };
+            node.find_handle(is_locked).is_some()
+                && (locked_content.is_some() || nodes.iter().any(|node| node.truncation_lock.try_write().is_err()))
+        };
+        for node in &nodes {
+            if is_skipped(node) {
                 continue;
             }
             drop(node.write_back_lock.write().await);
             let Some(file) = node.find_mapping_handle(saved_content) else { continue };
             if self.has_mapping(&mount, &self.maps_reader, &file, caller, &mut mappings).await
                 && node.truncation_lock.try_write().is_ok()
+                && !is_skipped(node)
             {
                 node.clone().start_invalidation(0, file.get_size());
                 node.wait_for_invalidation().await;
@@ -153,7 +168,21 @@ impl ProcessModel for Processes {
     }
 
     fn get_thread_state(&self, ThreadId(thread): ThreadId) -> ThreadState {
-        read_thread_state(thread)
+        let is_served =
+            || self.mount.upgrade().is_some_and(|mount| mount.request_counts.borrow().contains_key(&thread));
+        let is_waiting = || read_process_file(&thread.to_string(), "wchan").starts_with("request_wait_answer");
+        match read_thread_state(thread) {
+            // Its request or the reply is on the way.
+            ThreadState::Sleeping if !is_served() && is_waiting() => ThreadState::Blocked,
+            state => state,
+        }
+    }
+
+    fn get_tick_counts(&self, ThreadId(thread): ThreadId) -> LocalBoxFuture<'_, Option<TickCounts>> {
+        Box::pin(async move {
+            let (mount, path) = (self.mount.upgrade()?, format!("/proc/{thread}/task/{thread}/stat").into());
+            self.maps_reader.parse_file(mount.client.get_runtime(), path, parse_tick_counts).await?
+        })
     }
 
     fn get_write_count(&self, ThreadId(thread): ThreadId) -> LocalBoxFuture<'_, Option<u64>> {
@@ -256,6 +285,12 @@ fn list_descendants(mut threads: Vec<ThreadId>) -> Vec<ThreadId> {
 
 fn parse_write_count(counters: &str) -> Option<u64> {
     list_fields(counters, "syscw:").next()?.parse().ok()
+}
+
+fn parse_tick_counts(status: &str) -> Option<TickCounts> {
+    // `utime` and `stime` are the fields 14 and 15. The second is the name, in parentheses.
+    let mut fields = status.rsplit_once(')')?.1.split_ascii_whitespace().skip(11);
+    Some(TickCounts { user: fields.next()?.parse().ok()?, system: fields.next()?.parse().ok()? })
 }
 
 fn parse_shared_inodes(maps: &str) -> Vec<u64> {

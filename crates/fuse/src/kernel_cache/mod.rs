@@ -13,6 +13,7 @@ mod permits;
 mod recalls;
 
 use std::cell::{Cell, RefCell};
+use std::hash::Hash;
 use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
@@ -254,10 +255,10 @@ impl KernelCache {
     }
 }
 
-fn decrement_count(counts: &NodeCounts, node: NodeId) {
+pub(crate) fn decrement_count<Key: Copy + Eq + Hash>(counts: &RefCell<HashMap<Key, usize>>, key: Key) {
     let mut counts = counts.borrow_mut();
-    if let Some(count @ 2..) = counts.remove(&node) {
-        counts.insert(node, count - 1);
+    if let Some(count @ 2..) = counts.remove(&key) {
+        counts.insert(key, count - 1);
     }
 }
 

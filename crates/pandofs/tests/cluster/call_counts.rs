@@ -67,6 +67,14 @@ fn an_open_makes_no_call_after_it_has_created_its_file() {
         File::from(open(path, access | OFlags::CREATE | OFlags::EXCL | OFlags::CLOEXEC, Mode::RWXU).unwrap())
     };
     assert_eq!(mount.count_calls("read", |path| drop(create_file(path, OFlags::RDONLY))), expected);
+    // Without a write, the release of the truncation mark follows the `close` in the background, and that of the claim too.
+    for (prefix, access, claim_count) in [("empty", OFlags::WRONLY, 0), ("empty-claim", OFlags::RDWR, 1)] {
+        let [read_count, mutation_count] = mount.count_calls(prefix, |path| drop(create_file(path, access)));
+        assert!(
+            (expected[0]..=expected[0] + claim_count).contains(&read_count) && mutation_count <= expected[1] + 1,
+            "{prefix}: {read_count} reads, {mutation_count} mutations"
+        );
+    }
     // The `close` sends exactly one commit, which also ends the truncation mark of a writable handle.
     let save_file = |path: &Path, access| create_file(path, access).write_all(b"x").unwrap();
     assert_eq!(mount.count_calls("write", |path| save_file(path, OFlags::WRONLY)), [expected[0], expected[1] + 1]);

@@ -18,8 +18,7 @@ four histories:
 A tester then showed that a lost transaction of one shard breaks the causal order, if a later one on another shard remains. So a shard whose operation no poll
 has spread within 0.8 to 1.6 s commits an empty transaction with another shard, which the audit finds (`restored_shard_ships_effect_without_cause`).
 
-**Remains.** A loss of only newer transactions of one shard: `restored_shard_loses_last_second` is expected to fail. No other disk has a trace of them. Each
-call would have to wait for a second shard, or each request and commit would have to carry the client's last commit on every shard. Neither was built.
+`bug-change-outlasts-its-restored-cause.md` covers the newer transactions of one shard.
 
 **Rejected.** Storing the timestamp of each transaction for all its shards: the next transaction overwrites it. Refusing calls until the check has
 ended: each failover would then depend on all shards. A checksum of the transactions of each pair of shards: replicas that replay an older release's log

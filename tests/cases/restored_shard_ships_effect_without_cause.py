@@ -21,8 +21,9 @@ def run_on_nodes(cluster: Cluster, command: str, nodes: Sequence[str]) -> None:
         cluster.run_dev(command, node)
 
 
-def check_restored_shard(work_directory: Path, is_alone: bool = False) -> Result:
-    cluster = Cluster(work_directory, "--sites 2 --nodes 9 --shards 2 --wan none")
+def check_restored_shard(work_directory: Path, is_alone: bool = False, mount_count: int = 1) -> Result:
+    cluster = Cluster(work_directory, f"--sites 2 --nodes 9 --shards 2 --wan none --mounts {mount_count}")
+    result = cluster.get_mount("austin", mount_count - 1) / "result"
     austin, munich = cluster.get_mount("austin"), cluster.get_mount("munich")
     for index in range(16):
         (austin / f"markers{index}").mkdir()
@@ -32,8 +33,8 @@ def check_restored_shard(work_directory: Path, is_alone: bool = False) -> Result
         directory = os.open(austin / markers, os.O_RDONLY)
         is_switching = is_alone and not IS_CONTROL
         run_on_nodes(cluster, "node kill", MARKER_SHARD_NODES if is_switching else [])
-        (austin / "result").write_text("result")
-        inode = (austin / "result").stat().st_ino
+        result.write_text("result")
+        inode = result.stat().st_ino
         if is_switching:
             run_on_nodes(cluster, "node kill", ROOT_SHARD_NODES)
             run_on_nodes(cluster, "node start", MARKER_SHARD_NODES)

@@ -19,6 +19,7 @@ use crate::cache::{Cache, Mutation};
 use crate::call_permits::CallPermits;
 use crate::clock_recovery::ClockRecovery;
 use crate::hints::InodeCache;
+use crate::receipts::ReceiptTable;
 use crate::slots::{Slot, SlotPool};
 use crate::tokens::TokenTable;
 use crate::{AccessMask, Attributes, Credentials, Error, Inode, NameHash, NamespaceError};
@@ -98,6 +99,7 @@ pub(crate) struct Connection {
     pub cache: OnceCell<Rc<Cache>>,
     pub outage_detector: Rc<OutageDetector>,
     pub tokens: TokenTable,
+    receipts: ReceiptTable,
     slots: Rc<SlotPool>,
     permits: CallPermits,
     split_directories: RefCell<InodeCache<()>>,
@@ -115,6 +117,7 @@ impl Connection {
             site,
             cache: OnceCell::new(),
             tokens: TokenTable::default(),
+            receipts: ReceiptTable::default(),
             slots: SlotPool::new(router.runtime.generate_random()),
             permits: CallPermits::new(MAX_CONCURRENT_CALLS),
             split_directories: RefCell::new(InodeCache::new(SPLIT_CACHE_GENERATION_SIZE)),
@@ -267,6 +270,8 @@ impl Connection {
                 let acquire_slot = || self.slots.acquire_slot(shard, self.get_start_time());
                 call.request.request_id = Some(call.slot.get_or_insert_with(acquire_slot).request_id);
             }
+            call.request.receipts =
+                Some(call.slot.as_ref().map(|_| self.receipts.list_unrecorded()).unwrap_or_default());
             call.request.tokens = self.tokens.list_tokens(&call.request.call);
             let read = self.cache.get().and_then(|cache| Some((cache, cache.start_read(shard, &call.request.call)?)));
             if !call.request.call.is_mutation() {
@@ -298,7 +303,9 @@ impl Connection {
                 }
                 Some(Response::Error(error)) => return Err(error.into()),
                 Some(Response::Redirect(Redirect::SplitDirectory(directory))) => self.record_split(directory),
-                Some(Response::WithTokens(..) | Response::WithClaim(..)) => return Err(Error::UnexpectedReply),
+                Some(Response::WithTokens(..) | Response::WithClaim(..) | Response::WithReceipt(..)) => {
+                    return Err(Error::UnexpectedReply);
+                }
                 Some(Response::MissingToken(inode)) => match self.request_token(&call.request, inode).await {
                     Ok(()) => continue,
                     Err(_) if call.may_have_executed => return Err(call.create_timeout_error(shard)),
@@ -332,6 +339,25 @@ impl Connection {
         }
         let is_split = |directory| self.is_split(directory);
         call.request.call.get_shard(ShardMap::new(&self.router.layout), is_split)
+    }
+
+    /// Takes the receipt, the claim and the tokens out of `response`.
+    fn unwrap_response(&self, call: &mut PendingCall, response: Response) -> Response {
+        let (mut response, receipt) = match response {
+            Response::WithReceipt(inner, receipt) => (*inner, Some(receipt)),
+            response => (response, None),
+        };
+        if let Response::WithClaim(inner, session) = response {
+            (response, call.claim) = (*inner, Some(session));
+        }
+        let response = self.tokens.take_tokens(response);
+        if let Some(receipt) = receipt {
+            self.receipts.add_receipt(receipt);
+            if matches!(response, Response::Reply(_) | Response::Leased(Ok(_), _)) {
+                self.receipts.mark_recorded(call.request.receipts.as_deref().unwrap_or_default(), receipt);
+            }
+        }
+        response
     }
 
     /// Returns whether the site's map has matched the cluster file by `deadline`.
@@ -378,13 +404,10 @@ impl Connection {
             let result = self.router.call_once(self.site, shard, Service::Namespace, &call.request, timeout).await;
             call.may_have_executed = earlier_may_have_executed;
             match result {
-                Ok(mut response) => {
+                Ok(response) => {
                     self.clock_recovery.cancel_recovery();
                     self.permits.record_response(runtime);
-                    if let Response::WithClaim(inner, session) = response {
-                        (response, call.claim) = (*inner, Some(session));
-                    }
-                    return Ok(Some(self.tokens.take_tokens(response)));
+                    return Ok(Some(self.unwrap_response(call, response)));
                 }
                 Err(RouteError::Rejected) if call.may_have_executed => return Ok(None),
                 Err(RouteError::Rejected) => return Err(Error::Rejected),

@@ -52,6 +52,7 @@ mod occupants;
 mod page_cache;
 mod page_reads;
 mod paths;
+mod receipts;
 mod remote_versions;
 mod replacement;
 mod revival;

@@ -125,6 +125,7 @@ impl NamespaceService {
             }
             _ if !body.call.is_mutation() => Box::pin(self.serve_query(shard, &user, &body.call)).await,
             (Some(request_id), cache) => {
+                self.store.shards.accept_receipts(shard, body.receipts.as_deref().unwrap_or_default())?;
                 self.prefer_reachable_links(shard, &user, &body.call).await;
                 self.wait_for_reservations(request_id.client, &body.call).await;
                 let response = self.serve_mutation(shard, &user, request_id, &body.call, cache.as_ref()).await;
@@ -160,8 +161,11 @@ impl NamespaceService {
         if let Some(secret) = secret {
             response = attach_tokens(secret, &user, &body.call, response);
         }
-        Ok(match claim {
-            Some(session) => Response::WithClaim(Box::new(response), session),
+        if let Some(session) = claim {
+            response = Response::WithClaim(Box::new(response), session);
+        }
+        Ok(match body.receipts.and_then(|_| self.store.shards.issue_receipt(shard)) {
+            Some(receipt) => Response::WithReceipt(Box::new(response), receipt),
             None => response,
         })
     }

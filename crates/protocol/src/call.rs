@@ -3,6 +3,7 @@
 use bytes::Bytes;
 use pandofs_chunks::ChunkEpochs;
 use pandofs_transport::{ShardId, SiteId};
+use pandofs_types::CommitReceipt;
 use pandofs_types::LeasePoll;
 use serde::{Deserialize, Serialize};
 
@@ -29,6 +30,8 @@ pub struct Request {
     pub claim_ticket: Option<ClaimTicket>,
     /// Leases the file of the reply.
     pub handle_ticket: Option<HandleTicket>,
+    /// Asks for [`Response::WithReceipt`](crate::Response::WithReceipt). A mutation passes on those of earlier responses.
+    pub receipts: Option<Vec<CommitReceipt>>,
 }
 
 impl Request {
@@ -43,6 +46,7 @@ impl Request {
             claimant: None,
             claim_ticket: None,
             handle_ticket: None,
+            receipts: None,
         }
     }
 }

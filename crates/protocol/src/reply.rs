@@ -1,6 +1,7 @@
 //! Responses.
 
 use bytes::Bytes;
+use pandofs_types::CommitReceipt;
 use pandofs_types::LeaseRenewal;
 use serde::{Deserialize, Serialize};
 
@@ -24,6 +25,8 @@ pub enum Response {
     /// Another response, with the result of the request's [`ClaimTicket`](crate::ClaimTicket) as in [`Reply::Claim`]. A node
     /// that cannot decide on the ticket ignores it. A commit gets `None` if another client has claimed one of its files.
     WithClaim(Box<Response>, Option<ClaimSession>),
+    /// Another response, with a receipt for the commits that it can reflect.
+    WithReceipt(Box<Response>, CommitReceipt),
 }
 
 /// The request had no effect, and belongs on another shard.

@@ -106,6 +106,7 @@ impl Store {
         leader.is_serving.set(true);
         self.router.clock.observe_timestamp(replica.state.ceiling.max(replica.marks.committed));
         self.shards.store_gap(leader, replica);
+        leader.ensure_receipt_secret();
         leader.streams.load_positions(&replica.state);
         leader.spawn(self.transactions.clone().supervise_transactions(leader.clone()));
         leader.spawn(self.transactions.clone().record_unpolled_commits(leader.clone()));

@@ -3,11 +3,13 @@
 mod identifiers;
 mod lease;
 mod lock;
+mod receipt;
 mod request;
 mod version_vector;
 
 pub use identifiers::{NodeId, ShardId, SiteId};
 pub use lease::{LEASE_TIME, LeaseExtension, LeaseKey, LeasePoll, LeaseRenewal, LeaseWriter, POLL_TIME, SessionId};
 pub use lock::{LockId, LockMode};
+pub use receipt::CommitReceipt;
 pub use request::RequestId;
 pub use version_vector::VersionVector;

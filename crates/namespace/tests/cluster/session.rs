@@ -137,6 +137,7 @@ impl Session {
                 response @ (Response::Leased(..)
                 | Response::WithTokens(..)
                 | Response::WithClaim(..)
+                | Response::WithReceipt(..)
                 | Response::MissingToken(_)) => {
                     panic!("unexpected {response:?}")
                 }

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use pandofs_runtime::probe;
 use pandofs_transport::{Service, ShardId, SiteId};
+use pandofs_types::CommitReceipt;
 use serde::{Deserialize, Serialize};
 
 use super::Merges;
@@ -60,6 +61,8 @@ pub(crate) struct Directive {
     /// `None` until all shards have answered one poll of this topology leader.
     pub commits: Option<CommitVector>,
     pub audits: Audits,
+    /// The first timestamp of each shard's leader, indexed by shard.
+    pub term_starts: Vec<u64>,
     /// The greatest one of all shards.
     pub counter_limit: u64,
     pub should_trim: bool,
@@ -89,6 +92,7 @@ pub(crate) struct ShardReport {
     pub restored_sites: Vec<SiteId>,
     pub commits: CommitReport,
     pub pending_audit: Option<Audit>,
+    pub term_start: u64,
     pub counter_limit: u64,
     pub received: VersionVector,
     pub complete: VersionVector,
@@ -112,6 +116,8 @@ pub(crate) enum CoordinatorRequest {
     Deliver(Delivery),
     /// From the leader of any shard.
     CheckDecisions(Vec<Decision>),
+    /// From the leader of any shard.
+    VerifyReceipt(CommitReceipt),
 }
 
 #[derive(Serialize, Deserialize)]
@@ -120,6 +126,7 @@ pub(crate) enum CoordinatorReply {
     Step(Result<StepReply, StepError>),
     StepIdleTime(Option<Duration>),
     Accepted,
+    IsCommitLost(bool),
 }
 
 impl Merges {
@@ -172,6 +179,9 @@ impl Merges {
                         .map(drop)
                 };
                 leader.run_audits(&directive.audits.requested, send_decisions).await?;
+                leader
+                    .check_receipts(&directive.term_starts, async |receipt| self.find_loss(receipt, &directive).await)
+                    .await?;
                 let commits = self.shards.check_rollback(&leader, &directive).await?;
                 let get_order = |directive: &Directive| (directive.epoch.0, directive.poll_number);
                 let is_newest = get_order(&directive) > get_order(&leader.streams.directive.borrow());
@@ -192,11 +202,23 @@ impl Merges {
                 self.shards.check_decisions(&leader, &decisions).await?;
                 CoordinatorReply::Accepted
             }
+            CoordinatorRequest::VerifyReceipt(receipt) => {
+                CoordinatorReply::IsCommitLost(self.shards.verify_receipt(&leader, receipt).await?)
+            }
             CoordinatorRequest::Deliver(delivery) => {
                 leader.mailbox.borrow_mut().add_delivery(delivery);
                 CoordinatorReply::Accepted
             }
         })
+    }
+
+    /// A site without peers continues with whatever it has.
+    async fn find_loss(&self, receipt: CommitReceipt, directive: &Directive) -> Result<bool, StoreError> {
+        if !self.shards.has_active_peers(directive) {
+            return Ok(false);
+        }
+        let reply = self.call_shard(receipt.shard, CoordinatorRequest::VerifyReceipt(receipt), AUDIT_CALL_TIMEOUT);
+        reply.await.map(|reply| matches!(reply, CoordinatorReply::IsCommitLost(true)))
     }
 
     fn follow_directive(&self, leader: &Leader, directive: Directive) {
@@ -256,6 +278,7 @@ impl Merges {
             restored_sites: leader.streams.continuity.list_restored_sites(),
             fetches: FetchReport::new(leader, self.shards.list_peer_sites()),
             commits,
+            term_start: leader.rollback_check.first_timestamp.get(),
             ..ShardReport::default()
         };
         if matches!(report.commits, CommitReport::RolledBack) {

@@ -4,10 +4,12 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use pandofs_transport::{ShardId, SiteId};
+use pandofs_types::CommitReceipt;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
 use crate::replication::import::ImportRequest;
+use crate::shard::receipts::ReceiptSecret;
 use crate::shard::rollback::CommitRecord;
 use crate::{LeaseWriter, VersionVector, WriteBatch};
 
@@ -97,6 +99,9 @@ pub(crate) enum Command {
     StoreDamage(crate::Damage),
     /// The timestamps have got this far ahead of the wall clock since the last operation.
     RaiseClockLead(u64),
+    StoreReceiptSecret(ReceiptSecret),
+    StoreReceipts(Vec<CommitReceipt>),
+    DeleteReceipt((ShardId, u64)),
 }
 
 #[cfg(test)]

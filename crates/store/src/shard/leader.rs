@@ -30,6 +30,7 @@ use crate::read::snapshot::OpenSnapshots;
 use crate::replication::stream::Streams;
 use crate::shard::audit::Audit;
 use crate::shard::command::{Command, TransactionId};
+use crate::shard::receipts::{ReceiptSecret, Receipts, load_receipts};
 use crate::shard::replica::Replica;
 use crate::shard::rollback::RollbackCheck;
 use crate::transaction::execution::JoinWindows;
@@ -72,6 +73,9 @@ pub(crate) struct Leader {
     pub rollback_check: RollbackCheck,
     /// The decisions that remain to be sent for each audit.
     pub audit_ranges: RefCell<BTreeMap<Audit, KeyRange>>,
+    /// Those of the table and of the proposals.
+    pub receipts: RefCell<Receipts>,
+    pub receipt_secret: Cell<Option<ReceiptSecret>>,
     is_stopped: Cell<bool>,
     /// The proposals that are not yet applied, in log order.
     proposals: RefCell<VecDeque<Proposal>>,
@@ -108,6 +112,8 @@ impl Leader {
             consensus: shards.consensus.clone(),
             rollback_check: RollbackCheck::new(replica),
             audit_ranges: RefCell::default(),
+            receipts: RefCell::new(load_receipts(&replica.table)),
+            receipt_secret: Cell::default(),
             is_stopped: Cell::new(false),
             proposals: RefCell::default(),
             deferred: RefCell::default(),
@@ -254,6 +260,9 @@ impl Leader {
             | Command::Import(_)
             | Command::StoreCommits(_)
             | Command::StoreGaps(_)
+            | Command::StoreReceiptSecret(_)
+            | Command::StoreReceipts(_)
+            | Command::DeleteReceipt(_)
             | Command::Stage { .. }
             | Command::StageLocks { .. }
             | Command::DeleteSessions(_)

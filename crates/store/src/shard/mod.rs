@@ -3,6 +3,7 @@
 pub(crate) mod audit;
 pub(crate) mod command;
 pub(crate) mod leader;
+pub(crate) mod receipts;
 pub(crate) mod replica;
 pub(crate) mod rollback;
 pub(crate) mod rows;

@@ -13,9 +13,11 @@ use serde::Serialize;
 
 use crate::replication::log::{decode_items, find_recent_row};
 use crate::shard::command::{Command, Effects, Intent, TransactionId};
+use crate::shard::receipts::store_receipts;
 use crate::shard::rows::{
-    COMMIT_RECORD_KEY, DAMAGE_KEY, GAPS_KEY, INTENT_PREFIX, MARKS_KEY, Marks, STAGED_PREFIX, STATE_KEY, Series,
-    ShardState, Volume, decode_stored, encode_intent_key, encode_staged_key, get_volume_interval, load_or_default,
+    COMMIT_RECORD_KEY, DAMAGE_KEY, GAPS_KEY, INTENT_PREFIX, MARKS_KEY, Marks, RECEIPT_SECRET_KEY, STAGED_PREFIX,
+    STATE_KEY, Series, ShardState, Volume, decode_stored, encode_intent_key, encode_receipt_key, encode_staged_key,
+    get_volume_interval, load_or_default,
 };
 use crate::transaction::body::scan_prefix;
 use crate::transaction::participant::ParticipantReply;
@@ -187,6 +189,9 @@ impl Replica {
                 self.state.ceiling = gaps.iter().map(|gap| gap.end).fold(self.state.ceiling, u64::max);
                 self.table.put(GAPS_KEY, encode(&gaps));
             }
+            Command::StoreReceiptSecret(secret) => self.table.put(RECEIPT_SECRET_KEY, encode(&secret)),
+            Command::StoreReceipts(receipts) => return store_receipts(&self.table, &receipts),
+            Command::DeleteReceipt(key) => return self.table.delete(encode_receipt_key(key)),
             Command::StoreDamage(damage) => self.table.put(DAMAGE_KEY, encode(&damage)),
             Command::RaiseClockLead(clock_lead) => {
                 if let Some(volume) = self.load_volume(self.marks.operation) {

@@ -5,7 +5,7 @@
 //! its own shard can have had: those up to the one that it has inherited, and those from the first that it has reported.
 //! Each term also starts by storing the gap before its timestamps, in case it ends before its first poll.
 //!
-//! [`super::audit`] covers the commits that the polls have not yet spread.
+//! [`super::audit`] and [`super::receipts`] cover the commits that the polls have not yet spread.
 
 use std::cell::Cell;
 use std::ops::Range;
@@ -137,13 +137,16 @@ fn load_record(table: &Table) -> CommitRecord {
     load_or_default(table, COMMIT_RECORD_KEY)
 }
 
-async fn record_rollback(leader: &Leader) -> Result<(), StoreError> {
+pub(super) async fn record_rollback(leader: &Leader) -> Result<(), StoreError> {
     leader.rollback_check.is_rolled_back.set(true);
     leader.rollback_check.is_intact.set(false);
     let stored = load_record(&leader.table);
     if !stored.is_rolled_back {
         leader.propose(Command::StoreCommits(CommitRecord { is_rolled_back: true, ..stored })).await?;
-        tracing::error!("{} has lost commits that other shards have seen; other sites refuse this one", leader.shard);
+        tracing::error!(
+            "{} has lost commits, or depends on a shard that has; other sites refuse this one",
+            leader.shard
+        );
     }
     Ok(())
 }
@@ -153,6 +156,12 @@ fn load_gaps(table: &Table) -> Vec<Range<u64>> {
 }
 
 impl Leader {
+    /// Whether this shard is known to have no commit at `timestamp`.
+    pub fn is_in_gap(&self, timestamp: u64) -> bool {
+        let own_gap = self.rollback_check.inherited_commit + 1..self.rollback_check.first_timestamp.get();
+        load_gaps(&self.table).into_iter().chain([own_gap]).any(|gap| gap.contains(&timestamp))
+    }
+
     /// The greatest commit timestamp of this shard that the polls have spread.
     pub fn load_recorded_commit(&self) -> u64 {
         load_record(&self.table).commits.get(self.shard.to_index())

@@ -14,6 +14,8 @@
 //! | `F9` | the commit timestamps of all shards (see `rollback`) |
 //! | `FA` | the session bound (see `session`) |
 //! | `FB` | the gaps between the commits of different terms (see `rollback`) |
+//! | `FB` `00` | the secret of the shard's receipts (see `receipts`) |
+//! | `FB` `01` shard, start of its term | a receipt of that shard |
 //! | `FC`, on the topology shard | [`crate::Damage`] |
 //! | `FD` | the attachment epoch |
 //! | `FE` and any suffix | a site-local row of the application |
@@ -22,7 +24,7 @@ use std::ops::Deref;
 
 use pandofs_runtime::codec::decode;
 use pandofs_storage::{KeyRange, Table};
-use pandofs_transport::SiteId;
+use pandofs_transport::{ShardId, SiteId};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
@@ -46,6 +48,8 @@ pub(crate) const STAGED_PREFIX: &[u8] = &[0xF8];
 pub(crate) const COMMIT_RECORD_KEY: &[u8] = &[0xF9];
 pub(crate) const SESSION_BOUND_KEY: &[u8] = &[0xFA];
 pub(crate) const GAPS_KEY: &[u8] = &[0xFB];
+pub(crate) const RECEIPT_SECRET_KEY: &[u8] = &[0xFB, 0];
+pub(crate) const RECEIPT_PREFIX: &[u8] = &[0xFB, 1];
 pub(crate) const DAMAGE_KEY: &[u8] = &[0xFC];
 pub(crate) const ATTACHMENT_EPOCH_KEY: &[u8] = &[0xFD];
 
@@ -200,6 +204,10 @@ impl Series {
 
 pub(crate) fn get_volume_interval(timestamp: u64) -> u64 {
     timestamp & VOLUME_INTERVAL_MASK
+}
+
+pub(crate) fn encode_receipt_key((shard, term_start): (ShardId, u64)) -> StoreKey {
+    StoreKey::default().append(RECEIPT_PREFIX).append(shard.0.to_be_bytes()).append(term_start.to_be_bytes())
 }
 
 pub(crate) fn encode_intent_key(id: TransactionId) -> StoreKey {

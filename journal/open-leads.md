@@ -10,3 +10,4 @@ Model testers noted these from reading the code, or saw them once. Each still ha
 | Retirement | An append or a partial write through a descriptor from before it gives `EIO` (seen once). A file with a link in another directory returns with mode 600 |
 | Retirement | A file that replaced one link of a file that a survivor edited becomes empty. Deleting an incomplete conflict copy may hide a lost write |
 | Commands | `mount ./m/../m` does not replace a dead mount |
+| Mounts | Set-id bits differed from tmpfs after `fallocate`, after a write by squashed root, and on an unlinked mapped file |

@@ -6,7 +6,9 @@
 it from the last old process, whose log it never got, and passed it on. So the restored site was never checked.
 
 **Fix.** A topology replica copies the result only once it has that group's log. No other node keeps a copy: the leaders of the other shards get it with each poll.
+Another tester showed that a node whose loss was accepted still passed on its result (`returned_node_verifies_accepted_loss`). So the result now names the epoch
+of the topology shard, which each accepted loss raises.
 
-**Cost.** After the check, the streams start up to one poll later.
+**Cost.** After the check, the streams start up to one poll later. After `accept-loss` for the topology shard, the site waits for its peers as after a restart.
 
-**Test.** The two cases.
+**Test.** The three cases.

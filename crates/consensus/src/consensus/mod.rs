@@ -193,9 +193,9 @@ impl Consensus {
         self.node.borrow().groups.iter().any(|group| group.shard == shard && group.has_founded)
     }
 
-    /// Whether this node's replica of `shard` is known to have all that its rank has acknowledged.
-    pub fn is_intact(&self, shard: ShardId) -> bool {
-        self.node.borrow().groups.iter().any(|group| group.shard == shard && group.is_intact())
+    /// A number that rises with each accepted loss of `shard`, if this node's replica has all that its rank has acknowledged.
+    pub fn find_intact_epoch(&self, shard: ShardId) -> Option<u64> {
+        self.node.borrow().groups.iter().find(|group| group.shard == shard)?.find_intact_epoch()
     }
 
     pub fn get_status(&self) -> ConsensusStatus {

@@ -21,6 +21,10 @@ fn get_epoch(term: u64) -> u64 {
 }
 
 impl Group {
+    pub fn find_intact_epoch(&self) -> Option<u64> {
+        self.is_intact().then(|| get_epoch(self.raft.term))
+    }
+
     /// The nodes without which this replica cannot vote.
     pub(super) fn list_awaited_nodes(&self) -> Vec<u16> {
         let is_awaited =

@@ -82,7 +82,7 @@ pub struct Stop {
 
 impl Group {
     /// Whether this replica has everything that its rank has acknowledged.
-    pub fn is_intact(&self) -> bool {
+    pub(super) fn is_intact(&self) -> bool {
         self.is_voter() && self.is_verified() && self.raft.id != EXTRA_ID
     }
 

@@ -38,7 +38,7 @@ pub(crate) struct Replication {
     pub commit_times: Vec<RefCell<CommitTimes>>,
     /// Indexed by site.
     round_trips: Vec<RoundTrip>,
-    pub verification: Verification,
+    verification: Verification,
     intake: Intake,
 }
 

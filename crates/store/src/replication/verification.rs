@@ -44,16 +44,13 @@ const CONTACT_TIMESTAMP: u64 = 1;
 
 #[derive(Default)]
 pub(crate) struct Verification {
-    is_verified: Cell<bool>,
+    /// The last epoch of the topology shard that is known to be verified. An accepted loss starts another history.
+    epoch: Cell<Option<u64>>,
 }
 
 impl Verification {
-    pub fn is_verified(&self) -> bool {
-        self.is_verified.get()
-    }
-
-    fn set_verified(&self) {
-        self.is_verified.set(true);
+    fn raise_epoch(&self, epoch: Option<u64>) {
+        self.epoch.update(|known| known.max(epoch));
     }
 }
 
@@ -69,6 +66,8 @@ enum Request {
     Compare { peer: SiteId, position: StreamPosition },
     /// For any replica of the topology shard: whether its process has seen that group start from disks that are new, not emptied.
     IsFounder,
+    /// For any replica of the topology shard.
+    IsEpochVerified(u64),
 }
 
 #[derive(Default, Serialize, Deserialize)]
@@ -139,18 +138,35 @@ impl Replication {
         select_all(polls).await;
     }
 
+    fn find_epoch(&self) -> Option<u64> {
+        self.shards.consensus.find_intact_epoch(ShardId::TOPOLOGY)
+    }
+
+    pub(crate) fn is_verified(&self) -> bool {
+        self.find_epoch().is_some_and(|epoch| self.verification.epoch.get() == Some(epoch))
+    }
+
+    fn set_verified(&self) {
+        self.verification.raise_epoch(self.find_epoch());
+    }
+
     async fn copy_verification(self: Rc<Self>) {
-        while !self.shards.consensus.is_intact(ShardId::TOPOLOGY) {
-            self.shards.router.runtime.sleep(RETRY_DELAY).await;
+        let runtime = &self.shards.router.runtime;
+        loop {
+            if let Some(epoch) = self.find_epoch().filter(|_| !self.is_verified()) {
+                let confirmation = self.poll_own_replicas(Request::IsEpochVerified(epoch));
+                let result = runtime.run_with_timeout(CALL_TIMEOUT, confirmation).await;
+                self.verification.raise_epoch(result.ok().map(|()| epoch));
+            } else {
+                runtime.sleep(RETRY_DELAY).await;
+            }
         }
-        self.poll_own_replicas(Request::IsVerified).await;
-        self.verification.set_verified();
     }
 
     /// Runs on the topology leader.
     pub(crate) async fn verify_history(self: Rc<Self>, leader: Rc<Leader>) {
         // After a retirement the others are asked again, because the retired site can have relayed to them meanwhile.
-        while !self.verification.is_verified.get() {
+        while !self.is_verified() {
             let (peers, evidence) = (self.list_active_peers(), RefCell::default());
             let checks = join_all(peers.iter().map(|&peer| self.check_peer(peer, &peers, &evidence)));
             let find_founder = async {
@@ -171,7 +187,7 @@ impl Replication {
     /// Returns when the history is verified, or one of `peers` is retired.
     async fn evaluate_evidence(&self, leader: &Leader, peers: &[SiteId], evidence: &RefCell<Evidence>) {
         evidence.borrow_mut().known_sites.extend(self.list_known_sites(leader));
-        while !self.verification.is_verified.get() && self.list_active_peers() == peers {
+        while !self.is_verified() && self.list_active_peers() == peers {
             {
                 let (evidence, now) = (evidence.borrow(), leader.runtime.get_monotonic_time());
                 let mut missing =
@@ -180,7 +196,7 @@ impl Replication {
                 missing.retain(|peer| !evidence.is_new_site || evidence.known_sites.contains(peer));
                 let has_timed_out = evidence.first_answer_at.is_some_and(|time| now >= time + ANSWER_TIMEOUT);
                 if is_complete || missing.is_empty() && has_timed_out {
-                    return self.verification.set_verified();
+                    return self.set_verified();
                 }
                 let mut gossip = self.gossip.borrow_mut();
                 missing.retain(|_| now >= leader.started_at + ANSWER_TIMEOUT && !gossip.is_refused(self.shards.site));
@@ -248,14 +264,15 @@ impl Replication {
             (self.shards.site, || self.shards.get_leader(shard).map_err(StoreError::to_route_error));
         let is_peer = |other| self.shards.list_peer_sites().any(|peer| peer == other);
         let is_confirmed = match request {
-            Request::IsVerified => self.verification.is_verified.get(),
+            Request::IsVerified => self.is_verified(),
+            Request::IsEpochVerified(epoch) => self.verification.epoch.get() == Some(epoch),
             Request::IsFounder => {
                 self.shards.consensus.has_founded(ShardId::TOPOLOGY) && !self.shards.options.is_emptied_node
             }
             Request::Accept if shard == ShardId::TOPOLOGY => {
                 get_leader()?;
                 let is_accepted = !self.gossip.borrow().is_refused(site);
-                is_accepted.then(|| self.verification.set_verified()).is_some()
+                is_accepted.then(|| self.set_verified()).is_some()
             }
             Request::GetPosition { origin, target } if target == site && is_peer(origin) => {
                 let leader = self.shards.get_any_leader(shard).map_err(StoreError::to_route_error)?;

@@ -224,7 +224,7 @@ impl Poller {
             }
         }
         directive.is_refused = gossip.is_refused(site);
-        directive.is_verified = self.merges.replication.verification.is_verified();
+        directive.is_verified = self.merges.replication.is_verified();
         (directive.merged, directive.retirements) = (merged, retirements);
     }
 }

@@ -15,6 +15,9 @@ That rule alone made overlapping calls ship every temporary file: ten calls 10 s
 calls get their own positions, and each then took 31 s. With several positions in one file, a plan fetched all before it completed any, and calls timed
 out. A plan now ends at the first.
 
+The case then still failed whenever the last write of the origin had not arrived. The site held the version, but without a lost write, retirement saved only those that
+were replaced in the last 30 s. It now saves each retained version with a smaller successor, so `lost+found` can have more files.
+
 Rejected on paper: a position for every call. `overlapping_syncs_fill_link` would ship 60 versions in 204 s.
 
 **Cost.** From the fifth overlapping call on, temporary files that outrun the link make calls slower without a bound (126 s for the sixth to tenth of ten, measured with five positions). A call

@@ -18,7 +18,6 @@ use crate::displacements::{DirectoryPath, History, ignore_inaccessible};
 use crate::fallback::Fallback;
 use crate::incomplete_files::{IncompleteFile, join_path};
 use crate::lost_files::{FILE_CONCURRENCY, RecoveryError, list_serial_names};
-use crate::unfinished_rewrites::REWRITE_NANOSECONDS;
 use crate::{AccessMask, AttributeChanges, Client, Error, FileKind, Inode};
 
 /// The former directories may have been private.
@@ -49,7 +48,7 @@ impl Client {
     /// writes also include those that users of the survivors have deleted or overwritten.
     pub(crate) async fn fill_lost_and_found(
         &self,
-        &Retirement { site, cut, .. }: &Retirement,
+        &Retirement { site, .. }: &Retirement,
         files: &[IncompleteFile],
         fallbacks: &[Fallback],
         site_clients: &[Client],
@@ -62,7 +61,7 @@ impl Client {
             loss_times.extend(self.list_displaced_losses(site, &history, site_clients).await?);
         }
         history.load_placements(self, []).await?;
-        let mut candidates = self.list_predecessors(&history, loss_times, cut, site_clients).await?;
+        let mut candidates = self.list_predecessors(&history, loss_times, site_clients).await?;
         let mut restored = BTreeMap::<Inode, Vec<&Manifest>>::new();
         let mut restored_occupants = BTreeSet::new();
         for (file, fallback) in files.iter().zip(fallbacks) {
@@ -146,13 +145,12 @@ impl Client {
         times.try_filter_map(async |time| Ok(time)).try_collect().await
     }
 
-    /// The complete versions in `history` that were current at a lost write: at one of `loss_times`, or at that of another
-    /// such version that is incomplete. Also those that were displaced just before `cut`.
+    /// The complete versions in `history`. Those precede a loss that were current at a lost write: at one of `loss_times`, or at
+    /// that of another such version that is incomplete.
     async fn list_predecessors<'a>(
         &self,
         history: &'a History,
         mut loss_times: BTreeSet<u64>,
-        cut: u64,
         site_clients: &[Client],
     ) -> Result<Vec<Candidate<'a>>, Error> {
         let mut candidates = Vec::new();
@@ -180,7 +178,7 @@ impl Client {
                 } else {
                     complete.push(Candidate { precedes_loss: true, ..candidate });
                 }
-            } else if !is_lost && cut.saturating_sub(candidate.displaced_at) < REWRITE_NANOSECONDS {
+            } else if !is_lost {
                 complete.push(candidate);
             }
         }

@@ -10,9 +10,6 @@ use pandofs_protocol::{DisplacedVersion, DisplacementFilter, is_directory_inode}
 use crate::displacements::{Departure, History, ignore_inaccessible};
 use crate::{AccessMask, Client, Error, FileKind, Inode};
 
-/// The time for which sites keep a version whose rewrite can be under way.
-pub(crate) const REWRITE_NANOSECONDS: u64 = 30_000_000_000;
-
 impl Client {
     /// What the sites of `site_clients` have displaced themselves, and what any site has displaced from a name in a former
     /// path of `inodes`.

@@ -485,20 +485,6 @@ fn sync_within_a_rewrite_waits_for_the_deleted_version_and_not_for_the_later_one
 }
 
 #[test]
-fn the_time_of_a_sync_within_a_rewrite_does_not_count_toward_the_retention_of_the_deleted_version() {
-    run_test(26, async |fixture| {
-        let (simulation, austin) = (&fixture.cluster.simulation, fixture.create_client(AUSTIN));
-        let content = fixture.start_transfer().await;
-        austin.remove_file(Inode::ROOT, b"f").await.unwrap();
-        fixture.sync_austin().await;
-        simulation.sleep(Duration::from_secs(25)).await;
-        fixture.start_transfer().await;
-        fixture.destroy_austin().await;
-        assert!(fixture.create_client(MUNICH).read_file(b"f").await.unwrap() == content);
-    });
-}
-
-#[test]
 fn the_transfers_of_small_files_end_when_the_files_are_replaced() {
     run_test(12, async |fixture| {
         let (simulation, austin) = (&fixture.cluster.simulation, fixture.create_client(AUSTIN));
@@ -655,18 +641,18 @@ fn a_later_sync_keeps_its_version_whatever_shard_or_directory_has_the_rewrite() 
     for (is_renamed_over, restarts_origin) in [(false, false), (true, false), (false, true)] {
         run_test(23, async |fixture| {
             let (cluster, austin) = (&fixture.cluster, fixture.create_client(AUSTIN));
-            let (simulation, mut content) = (&cluster.simulation, fixture.generate_bytes(FILE_BYTES));
+            let (simulation, contents) =
+                (&cluster.simulation, [FILE_BYTES; 2].map(|each| fixture.generate_bytes(each)));
             simulation.set_wan_bandwidth(Some(LINK_MBIT));
             austin.write_file(b"backlog", &fixture.generate_bytes(4 * FILE_BYTES)).await.unwrap();
             let run_job = async {
                 simulation.sleep(Duration::from_secs(2)).await;
                 let directory = austin.create_directories(b"out", 0o755).await.unwrap();
-                austin.write_file(b"out/f", &content).await.unwrap();
+                austin.write_file(b"out/f", &contents[0]).await.unwrap();
                 let rewrite_file = async {
                     simulation.sleep(Duration::from_secs(1)).await;
                     if is_renamed_over {
-                        content = fixture.generate_bytes(FILE_BYTES);
-                        austin.write_file(b"tmp", &content).await.unwrap();
+                        austin.write_file(b"tmp", &contents[1]).await.unwrap();
                         rename_path(&austin, "tmp", "out/f").await;
                         simulation.sleep(Duration::from_secs(5)).await;
                     }
@@ -682,8 +668,11 @@ fn a_later_sync_keeps_its_version_whatever_shard_or_directory_has_the_rewrite() 
                 join(fixture.sync_austin(), rewrite_file).await;
             };
             join(fixture.sync_austin(), run_job).await;
-            let received_bytes = get_received_bytes(&fixture).await;
-            assert!(received_bytes >= 5 * FILE_BYTES as u64, "{is_renamed_over} {restarts_origin}: {received_bytes}");
+            austin.write_file(b"marker", b"").await.unwrap();
+            wait_for_merges(&cluster.administrator, &[AUSTIN], MUNICH, TIMEOUT).await.unwrap();
+            fixture.destroy_austin().await;
+            let saved = fixture.create_client(MUNICH).read_file(b"lost+found-austin/out/f").await.unwrap();
+            assert!(contents.contains(&saved.to_vec()), "{is_renamed_over} {restarts_origin}");
         });
     }
 }

@@ -265,6 +265,12 @@ mod tests {
     }
 
     #[test]
+    fn the_retention_time_starts_when_a_change_leaves_the_lag() {
+        let get_positions = |now| [[10, now], [if now < 60 { 5 } else { 10 }, now], [0; 2]];
+        assert_eq!([80, 95].map(|end| compute_releasable(end, u64::MAX, get_positions)[0]), [5, 10]);
+    }
+
+    #[test]
     fn idle_time_counts_only_while_the_origin_is_reachable() {
         for (end, expected) in [(900, [870, 870]), (910, [880, 870]), (999, [900, 870])] {
             assert_eq!(compute_releasable(end, 900, |now| [[now.min(900); 2], [now.min(900); 2], [0; 2]]), expected);

@@ -265,8 +265,11 @@ impl Transaction<'_> {
             ))
         };
         let branches: Vec<_> = self.branches.drain(..).filter_map(take_effects).collect();
-        count!("calls.shards", branches.len());
-        self.manager.commit_branches(self.id, self.timestamp, branches).await
+        let shard_count = branches.len();
+        self.manager.commit_branches(self.id, self.timestamp, branches).await?;
+        // An interval that ended during the commit would otherwise count the shards without their call.
+        count!("calls.shards", shard_count);
+        Ok(())
     }
 }
 

@@ -12,7 +12,8 @@ Found by model testers, as two leads.
   `repeated_reads_need_no_node`, and did not cover the rename.
 - **Open.** A file that was unlinked within 0.1 s of its creation, has never had content, and that no other client leases, is not committed
   (`rescued_scratch_file_misses_saves.py`, expected to fail), so by reading a reader can also miss its saves in those 0.3 s. The
-  time limit came later (`rescued_empty_file_misses_saves.py`). No local test is exact: a peer can see any creation before its unlink.
+  time limit came later (`rescued_empty_file_misses_saves.py`). It first took the removal of any name, as by an early rename, and
+  now takes the last (`renamed_empty_file_misses_saves.py`, found by a model tester). No local test is exact: a peer can see any creation before its unlink.
   Committing it too was tried and undone: while a peer was cut off, the
   tombstones of closed `tmpfile` files filled the disks, with no name left to truncate (`scratch_files_fill_cut_off_site.py`,
   `the_record_of_an_anonymous_file_gets_no_data`).

@@ -268,6 +268,7 @@ impl Client {
         state.editor.rebase_and_merge(manifest).await?;
         snapshots.into_iter().for_each(|(cache, content)| cache.keep_longer_content(content, size));
         state.set_base(attributes, content.version);
+        state.set_site_update(content.version.origin == self.get_site());
         self.finish_base_change(state, old);
         Ok(())
     }

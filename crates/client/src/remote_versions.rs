@@ -42,6 +42,7 @@ enum View {
 pub(crate) struct Writer {
     handle_id: u64,
     pub is_append_only: Cell<bool>,
+    has_been_used: Cell<bool>,
     /// It held no lock at its last edit. Its output can be unfinished, so no other handle moves the state.
     is_edit_unlocked: Cell<bool>,
     /// It held no lock at its last read or edit before the move.
@@ -49,6 +50,8 @@ pub(crate) struct Writer {
     view: RefCell<View>,
     /// The size of the base after the last move. Further bytes are from this site.
     unread_size: Cell<u64>,
+    /// Since the last move to another site's version, the state has had a locked edit or has received a version of this site.
+    has_site_update: Cell<bool>,
     /// Each running edit at an offset holds a clone.
     view_guard: Rc<()>,
 }
@@ -85,6 +88,14 @@ impl FileState {
         writer
     }
 
+    pub fn set_site_update(&self, has_site_update: bool) {
+        self.writers
+            .borrow()
+            .iter()
+            .filter_map(Weak::upgrade)
+            .for_each(|each| each.has_site_update.set(has_site_update));
+    }
+
     fn is_movable(&self, mover: Mover) -> bool {
         let can_move = |writer: Rc<Writer>| match mover {
             _ if Rc::strong_count(&writer.view_guard) > 1 => false,
@@ -92,7 +103,7 @@ impl FileState {
             _ if writer.is_append_only.get() => true,
             Mover::Reader => false,
             Mover::Locker(_) => !writer.is_edit_unlocked.get(),
-            Mover::Editor(_) => matches!(writer.get_view(), View::Former(_)),
+            Mover::Editor(_) => !writer.has_been_used.get() || matches!(writer.get_view(), View::Former(_)),
         };
         let is_locked = matches!(mover, Mover::Editor(_)) && !self.get_locks().list_held_locks().is_empty();
         !is_locked
@@ -114,7 +125,7 @@ impl File {
         let (thread, locks) = (self.get_caller().thread, self.state.get_locks());
         for writer in self.state.writers.borrow().iter().filter_map(Weak::upgrade).filter(|each| !each.is_current()) {
             let has_read = match writer.handle_id == self.id {
-                true => !writer.is_access_unlocked.get() || self.is_locked_by(thread),
+                true => !self.may_rely_on_former_bytes(&writer) || self.is_locked_by(thread),
                 false => locks.has_process_lock(writer.handle_id, |pid| self.is_same_process(ThreadId(pid), thread)),
             };
             if has_read {
@@ -138,13 +149,24 @@ impl File {
     /// Call when the application can have learned the size through this handle.
     pub(crate) fn record_access(&self, is_edit: bool) {
         let (Some(writer), is_unlocked) = (&self.writer, !self.has_locks()) else { return };
+        writer.has_been_used.set(true);
         if is_edit {
             writer.is_edit_unlocked.set(is_unlocked);
+            if self.has_unread_version() && self.is_locked_by(self.get_caller().thread) {
+                self.state.set_site_update(true);
+            }
         }
         if writer.is_current() {
             writer.is_access_unlocked.set(is_unlocked && !self.is_locked_by(self.get_caller().thread));
         }
         writer.record_size_read();
+    }
+
+    /// Whether `writer` has used the file without a lock before the move, and no writer of this site has taken over the base.
+    /// A version beside that writer's would separate the two for good.
+    fn may_rely_on_former_bytes(&self, writer: &Writer) -> bool {
+        let is_site_version = self.state.get_base_version().origin == self.client.get_site();
+        writer.is_access_unlocked.get() && !(is_site_version && writer.has_site_update.get())
     }
 
     fn is_same_process(&self, first: ThreadId, second: ThreadId) -> bool {
@@ -199,7 +221,7 @@ impl File {
     async fn apply_view(&self, caller: &Client, writer: &Rc<Writer>, offset: u64) -> Result<(), Error> {
         let state = &self.state;
         state.check_not_fenced()?;
-        if self.is_locked_by(caller.thread) && !writer.is_access_unlocked.get() {
+        if self.is_locked_by(caller.thread) && !self.may_rely_on_former_bytes(writer) {
             writer.view.take();
             return Ok(());
         }

@@ -56,7 +56,7 @@ impl File {
 
     /// Raises the size to at least `size`. It never removes bytes, whatever other clients save meanwhile.
     pub async fn extend_size(&self, size: u64) -> Result<(), Error> {
-        if self.has_former_size(size) {
+        if size <= self.get_size() && self.has_former_size(size) {
             return Ok(());
         }
         let _view_guard = self.keep_unread_version(u64::MAX).await?;

@@ -142,9 +142,10 @@ impl Mutation<'_, '_> {
     fn is_anonymous(&self, file: &File) -> bool {
         let (version, home) = (file.get_version(), self.state.shards.get_home_shard(file.inode));
         let unlink_deadline = version.timestamp.time.saturating_add(MAX_ANONYMOUS_NAME_TIME.as_nanos() as u64);
+        let last_unlink = file.record.tombstones.iter().map(|each| each.removed_at.time).max();
         version.content.size == 0
             && version.copy_inode.is_none()
-            && file.record.tombstones.iter().any(|each| each.removed_at.time < unlink_deadline)
+            && last_unlink.is_some_and(|time| time < unlink_deadline)
             && !self.state.leases.borrow().is_shared(file.inode)
             && !can_lack_lease(&self.service.store, home, version.timestamp.time)
     }

@@ -5,7 +5,7 @@ it still relies on the old one. Three rules for who may move whom each failed: a
 editor look alike, because both have read without a lock. They differ only in their next call, so the decision now waits for that.
 
 **Invariant.** An edit removes bytes of a remote version only if its handle has read that, uses the file only under locks, or
-follows another writer of its site. It goes to the former version only if its process can know nothing of the move, and no other handle has used the new one.
+follows another writer of its site. It goes to the former version only if its process can know nothing of the move, and no other handle relies on the new one.
 
 | The handle, since the move | Its edit |
 |---|---|
@@ -13,8 +13,8 @@ follows another writer of its site. It goes to the former version only if its pr
 | Holds a lock, has appended, read or stored to a mapping, or its process has called `stat` | Goes to the new version, as on a local disk. If it removes bytes of that, it stays as a conflict copy |
 | None of these | Returns the file to the handle's former base, as if nothing had moved |
 
-A return is refused (`EIO`) while the mount has a lock on the file, or another open writer has used the new version or may have
-mapped it. [An earlier return](bug-f40-idle-writer-freezes-readers.md) had no such condition, and split transactions.
+A return is refused (`EIO`) while the mount has a lock on the file, or another open writer has edited the new version, has read it
+without a lock, or may have mapped it. [An earlier return](bug-f40-idle-writer-freezes-readers.md) had no such condition, and split transactions.
 
 | Other option | Why not |
 |---|---|

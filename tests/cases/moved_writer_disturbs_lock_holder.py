@@ -3,14 +3,24 @@
 the middle of a change when the editor, another process, writes. Control: the editor does not write.
 Right outcome: one version has exactly that change. The editor's write is refused, or is a version of its own."""
 
+import errno
 import fcntl
 import mmap
 import os
+import sys
 from pathlib import Path
 
 from common import IS_CONTROL, PROCESS_CONTEXT, Cluster, Result, run_case
 
 NAMES = ["locked", "unlocked", "mapped"]
+
+
+def write_byte(descriptor: int) -> None:
+    """Exits with the error number of the write."""
+    try:
+        os.pwrite(descriptor, b"E", 0)
+    except OSError as error:
+        sys.exit(error.errno)
 
 
 def check_versions(work_directory: Path) -> Result:
@@ -34,9 +44,10 @@ def check_versions(work_directory: Path) -> Result:
             file.seek(6)
             file.write(b"1")
             if not IS_CONTROL:
-                process = PROCESS_CONTEXT.Process(target=os.pwrite, args=(editor, b"E", 0))
+                process = PROCESS_CONTEXT.Process(target=write_byte, args=(editor,))
                 process.start()
                 process.join()
+                assert process.exitcode in (0, errno.EIO), f"{name}: {process.exitcode=}"
                 if process.exitcode == 0:
                     expected[name].add(b"Eooo")
             file.write(b"2")

@@ -66,8 +66,6 @@ def check_versions(work_directory: Path) -> Result:
             if os.pread(viewer_descriptor, 20000, 0) != REMOTE_CONTENTS[remote] and viewer != "reader":
                 failures.append(f"{name}: read under the lock")
             fcntl.flock(viewer_descriptor, fcntl.LOCK_UN)
-            if viewer == "writable_locker":
-                os.close(viewer_descriptor)
         if writer == "locking_editor":
             fcntl.flock(writer_descriptor, fcntl.LOCK_EX)
         EDITS[edit](writer_descriptor)

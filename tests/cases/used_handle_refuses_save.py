@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""An editor at austin has read a file, and munich rewrites it. Another process locks, reads and unlocks it through an earlier O_RDWR handle,
+"""An editor at austin has read a file, and munich rewrites it. Another process locks, unlocks and reads it through an earlier O_RDWR handle,
 which stays open. The editor writes. Control: that handle is O_RDONLY. Right outcome: the write succeeds, and both versions remain."""
 
 import fcntl
@@ -10,10 +10,10 @@ from pathlib import Path
 from common import IS_CONTROL, PROCESS_CONTEXT, Cluster, Result, run_case
 
 
-def read_under_lock(viewer: int, has_read) -> None:
+def read_after_lock(viewer: int, has_read) -> None:
     fcntl.flock(viewer, fcntl.LOCK_SH)
-    os.pread(viewer, 6, 0)
     fcntl.flock(viewer, fcntl.LOCK_UN)
+    os.pread(viewer, 6, 0)
     has_read.set()
     signal.pause()
 
@@ -28,7 +28,7 @@ def check_save(work_directory: Path) -> Result:
     cluster.sync_sites()
     (munich / "f").write_bytes(b"munich")
     cluster.sync_sites()
-    PROCESS_CONTEXT.Process(target=read_under_lock, args=(viewer, has_read)).start()
+    PROCESS_CONTEXT.Process(target=read_after_lock, args=(viewer, has_read)).start()
     has_read.wait()
     try:
         os.pwrite(editor, b"E", 0)

@@ -1,7 +1,7 @@
 //! Moves a state that has writers to the version of another site, for a reader or a lock.
 //!
 //! The handles of a state share one page cache, so they move together. Each writer therefore has a [`View`]. One that can know
-//! nothing of the move returns the state to its former base at its next edit, which fails if another handle has used the new one.
+//! nothing of the move returns the state to its former base at its next edit, which fails if another handle relies on the new one.
 //! Any other edits the new version, and keeps that too if it has not read it. See `journal/remote-version-views.md`.
 
 use std::cell::{Cell, RefCell};
@@ -42,7 +42,6 @@ enum View {
 pub(crate) struct Writer {
     handle_id: u64,
     pub is_append_only: Cell<bool>,
-    has_been_used: Cell<bool>,
     /// It held no lock at its last edit. Its output can be unfinished, so no other handle moves the state.
     is_edit_unlocked: Cell<bool>,
     /// It held no lock at its last read or edit before the move.
@@ -63,6 +62,12 @@ impl Writer {
 
     fn is_current(&self) -> bool {
         matches!(self.get_view(), View::Current)
+    }
+
+    /// False if it has not been used since the move, or has only read under locks. Its next lock can change the base anyway.
+    fn may_rely_on_base(&self) -> bool {
+        !matches!(self.get_view(), View::Former(_))
+            && (self.is_access_unlocked.get() || self.is_edit_unlocked.get() || self.has_site_update.get())
     }
 
     fn record_size_read(&self) {
@@ -103,7 +108,7 @@ impl FileState {
             _ if writer.is_append_only.get() => true,
             Mover::Reader => false,
             Mover::Locker(_) => !writer.is_edit_unlocked.get(),
-            Mover::Editor(_) => !writer.has_been_used.get() || matches!(writer.get_view(), View::Former(_)),
+            Mover::Editor(_) => !writer.may_rely_on_base(),
         };
         let is_locked = matches!(mover, Mover::Editor(_)) && !self.get_locks().list_held_locks().is_empty();
         !is_locked
@@ -149,7 +154,6 @@ impl File {
     /// Call when the application can have learned the size through this handle.
     pub(crate) fn record_access(&self, is_edit: bool) {
         let (Some(writer), is_unlocked) = (&self.writer, !self.has_locks()) else { return };
-        writer.has_been_used.set(true);
         if is_edit {
             writer.is_edit_unlocked.set(is_unlocked);
             if self.has_unread_version() && self.is_locked_by(self.get_caller().thread) {

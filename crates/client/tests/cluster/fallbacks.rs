@@ -413,6 +413,10 @@ fn a_change_that_races_the_replacement_of_a_lost_file_is_kept() {
             let attributes = user.get_attributes(user.resolve_path(path).await.unwrap()).await.unwrap();
             let expected = if change == "save" { Bytes::from("saved") } else { generate_content("old") };
             assert!(user.read_file(path).await.unwrap() == expected, "{change} {step}");
+            if handle_path.is_some() {
+                assert_eq!(change, "save", "{step}");
+                assert!(user.read_file(b"f").await.unwrap() == generate_content("old"), "{step}");
+            }
             assert!(change != "chmod" || attributes.mode == 0o600, "{change} {step}");
             let names = [list_names(&user, Inode::ROOT).await, list_names(&user, directory).await].concat();
             assert_eq!(names.len(), 2 + usize::from(handle_path.is_some()), "{change} {step}: {names:?}");

@@ -38,7 +38,7 @@ pub(crate) struct History {
     /// The inodes that have left each location, and when.
     former_inodes: BTreeMap<Location, BTreeSet<(Inode, u64)>>,
     departures: BTreeMap<Inode, BTreeSet<Departure>>,
-    /// The time of the last `chmod`, `chown` or `chgrp` of each directory.
+    /// The time of the last `chmod`, `chown` or `chgrp` of each file and directory.
     access_changes: BTreeMap<Inode, u64>,
     /// Each version, with a time at which it was displaced.
     pub versions: BTreeMap<Inode, Vec<(DisplacedVersion, u64)>>,
@@ -133,6 +133,13 @@ impl History {
         let members =
             file.ancestors.iter().flat_map(|component| component.members.iter().copied().chain([component.inode]));
         members.chain([Inode::ROOT]).any(|inode| self.access_changes.get(&inode).is_some_and(|&time| time >= since))
+    }
+
+    /// Whether the file `inode` has been given an owner, group or mode since `version` was displaced at the time `since`.
+    pub fn has_ownership_changed(&self, inode: Inode, version: &DisplacedVersion, since: u64) -> bool {
+        let mut versions = self.versions.get(&inode).into_iter().flatten();
+        self.access_changes.get(&inode).is_some_and(|&time| time >= since)
+            || versions.any(|(other, time)| *time >= since && other.ownership != version.ownership)
     }
 
     /// Those with data, from the newest to the oldest, each with the last time at which it was displaced.

@@ -28,8 +28,8 @@ pub(crate) struct CompleteVersion {
     pub manifest: Manifest,
     /// `None` for a version of the file itself.
     pub former_occupant: Option<Occupant>,
-    /// It was last below other directories than the file is now, or their access has changed since. They may have been
-    /// private, so only its owner gets it.
+    /// It was last below other directories than the file is now, or their access or that of its former file has changed
+    /// since. It may have been made private, so only its owner gets it.
     pub is_relocated: bool,
 }
 
@@ -118,6 +118,8 @@ impl Client {
             let versions = history.list_versions([occupant.inode]).into_iter();
             versions.filter(move |(version, _)| version.timestamp.time <= occupant.until).map(move |(version, time)| {
                 let is_relocated = occupant.is_in_former_directory
+                    || occupant.is_in_private_directory
+                    || history.has_ownership_changed(occupant.inode, version, *time)
                     || history.has_moved(file, [occupant.inode], *time)
                     || history.has_access_changed(file, occupant.until);
                 (version, Some(occupant), is_relocated)

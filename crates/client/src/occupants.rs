@@ -11,7 +11,7 @@ use pandofs_transport::SiteId;
 
 use crate::displacements::{Departure, DirectoryPath, History, PRESENT, ignore_inaccessible};
 use crate::incomplete_files::IncompleteFile;
-use crate::{AccessMask, Client, Error, FileKind, Inode};
+use crate::{AccessMask, Client, Error, FileKind, Inode, NamespaceError, PathComponent};
 
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Occupant {
@@ -21,6 +21,8 @@ pub(crate) struct Occupant {
     /// When the file left its directory.
     unlinked_at: u64,
     pub is_in_former_directory: bool,
+    /// It still exists, and fewer users may reach it than the incomplete file.
+    pub is_in_private_directory: bool,
 }
 
 /// A path that an incomplete file has or had.
@@ -97,7 +99,8 @@ impl Client {
                 let is_related = path.moved_by != Some(file.version.origin)
                     || self.was_deleted_by(occupant.inode, path.until, &history).await?;
                 if is_related && known.insert((file.inode, occupant.inode, occupant.until)) {
-                    selected.push(occupant);
+                    let is_in_private_directory = self.is_in_private_directory(occupant.inode, file).await?;
+                    selected.push(Occupant { is_in_private_directory, ..occupant });
                 }
             }
             history.occupants.entry(file.inode).or_default().push(selected);
@@ -124,6 +127,29 @@ impl Client {
     async fn was_deleted_by(&self, inode: Inode, time: u64, history: &History) -> Result<bool, Error> {
         Ok(history.list_departures(inode).next_back().is_some_and(|last| last.time <= time)
             && ignore_inaccessible(self.locate_file(inode).await)?.is_none_or(|location| location.is_deleted))
+    }
+
+    /// Whether `inode` is below a directory that not everyone may search, and that is not above `file`.
+    async fn is_in_private_directory(&self, inode: Inode, file: &IncompleteFile) -> Result<bool, Error> {
+        let check_path = async {
+            let location = self.locate_file(inode).await?;
+            if location.is_deleted || location.parent == file.parent {
+                return Ok(false);
+            }
+            for PathComponent { inode: directory, .. } in self.get_path(location.parent).await? {
+                if file.ancestors.iter().all(|ancestor| ancestor.inode != directory)
+                    && self.get_attributes(directory).await?.mode & 0o011 != 0o011
+                {
+                    return Ok(true);
+                }
+            }
+            Ok(false)
+        };
+        match check_path.await {
+            Err(Error::Namespace(NamespaceError::AccessDenied)) => Ok(true),
+            Err(error) if error.is_not_found() => Ok(false),
+            result => result,
+        }
     }
 
     /// The directories that have been the parent in `path`.
@@ -207,7 +233,7 @@ impl Client {
                 |(inode, unlinked_at)| {
                     let (until, is_in_former_directory) =
                         (unlinked_at.min(directory_until), directory_until != PRESENT);
-                    Occupant { inode, until, unlinked_at, is_in_former_directory }
+                    Occupant { inode, until, unlinked_at, is_in_former_directory, is_in_private_directory: false }
                 },
             ));
         }

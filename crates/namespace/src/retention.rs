@@ -42,9 +42,7 @@ impl DisplacementLog {
     pub fn observe_file_change(&mut self, record: &FileRecord, operation: &Operation, change: &FileChange) {
         let Some(head) = record.get_head_version().filter(|_| record.kind == FileKind::Regular) else { return };
         if let FileChange::Write { observed, .. } = change {
-            let observed = observed.iter().filter(|&&timestamp| timestamp != head.timestamp);
-            let versions = observed.filter_map(|&timestamp| record.get_version(timestamp)).chain([head]);
-            for version in versions.filter(|version| version.content.size > 0) {
+            for version in list_overwritten_versions(record, observed) {
                 self.add_displacement(operation, None, Some(describe_version(record, version)));
             }
             return;
@@ -158,21 +156,44 @@ pub(crate) fn record_local_departures(
     }
 }
 
-/// Records the versions that a local `plan` overwrites while their data may be missing. If such a version is lost, its time
-/// shows what a retirement has to save.
+/// Records the versions that a local `plan` overwrites, and the conflict copies that it deletes, while their data may be
+/// missing. If such a version is lost, its time shows what a retirement has to save.
 pub(crate) fn record_local_overwrites(state: &NodeState, store: &Store, plan: &Plan, transaction: &mut Transaction) {
-    for operation in plan.operations.iter().filter(|each| matches!(each.change, Change::File(FileChange::Write { .. })))
-    {
-        let shard = state.shards.get_home_shard(operation.inode);
-        if let Some(update) = plan.files.iter().find(|update| update.inode == operation.inode)
-            && let Some(record) = update.before.as_ref().filter(|record| record.kind == FileKind::Regular)
-            && let Some(head) = record.get_head_version().filter(|head| head.content.size > 0)
-            && store.shards.is_attachment_pending(shard, head.timestamp.origin, head.timestamp.time)
-        {
-            let displacement = create_displacement(operation, None, Some(describe_version(record, head)));
-            transaction.write(shard, create_row(store.site, operation.inode.0, &[displacement]));
+    let find_update = |inode| plan.files.iter().find(|update| update.inode == inode);
+    for operation in &plan.operations {
+        let Change::File(change) = &operation.change else { continue };
+        let (inode, observed) = match change {
+            FileChange::Write { observed, .. } => (operation.inode, observed),
+            FileChange::DetachCopy { observed, copy } => (*copy, observed),
+            _ => continue,
+        };
+        let record = find_update(operation.inode).and_then(|update| update.before.as_ref());
+        let Some(record) = record.filter(|record| record.kind == FileKind::Regular) else { continue };
+        let mut versions = list_overwritten_versions(record, observed);
+        if inode != operation.inode {
+            // A conflict copy has no earlier record of its own, if the same call deletes or overwrites it.
+            let copy = find_update(inode).map(|update| &update.after).filter(|copy| !copy.is_deleted());
+            let is_kept = |timestamp| copy.is_some_and(|copy| copy.get_version(timestamp).is_some());
+            versions.retain(|version| version.copy_inode == Some(inode) && !is_kept(version.timestamp));
+        }
+        let shard = state.shards.get_home_shard(inode);
+        versions.retain(|each| store.shards.is_attachment_pending(shard, each.timestamp.origin, each.timestamp.time));
+        let displacements = Vec::from_iter(versions.into_iter().map(|version| Displacement {
+            inode,
+            ..create_displacement(operation, None, Some(describe_version(record, version)))
+        }));
+        if !displacements.is_empty() {
+            transaction.write(shard, create_row(store.site, inode.0, &displacements));
         }
     }
+}
+
+/// The versions with content among `observed` and the head.
+fn list_overwritten_versions<'a>(record: &'a FileRecord, observed: &[Timestamp]) -> Vec<&'a Version> {
+    let Some(head) = record.get_head_version() else { return Vec::new() };
+    let observed = observed.iter().filter(|&&timestamp| timestamp != head.timestamp);
+    let versions = observed.filter_map(|&timestamp| record.get_version(timestamp)).chain([head]);
+    versions.filter(|version| version.content.size > 0).collect()
 }
 
 fn find_removed_location(record: &FileRecord, change: &FileChange) -> Option<Location> {

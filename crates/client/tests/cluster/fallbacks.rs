@@ -267,6 +267,29 @@ fn what_was_displaced_after_a_lost_write_is_saved_if_no_file_falls_back_to_it() 
 }
 
 #[test]
+fn a_lost_version_counts_after_a_survivor_has_discarded_its_conflict_copy() {
+    for reaction in ["rm COPY", "write COPY", "write t; mv t COPY"] {
+        run_test(16, async |fixture| {
+            let [reader, writer] = [AUSTIN, MUNICH].map(|site| fixture.create_client(site));
+            run_script(&fixture, &writer, "", "write input; truncate output").await;
+            fixture.cluster.wait_for_replication().await;
+            let input = reader.read_file(b"input").await.unwrap();
+            fixture.cluster.simulation.drop_wan_file_data();
+            let handle = open_path(&reader, "output", OpenOptions::WRITE).await;
+            handle.write_at(0, b"concurrent").await.unwrap();
+            run_script(&fixture, &writer, "", "write output; rm input").await;
+            handle.close().await.unwrap();
+            run_script(&fixture, &reader, "", "sleep 3").await;
+            let copy = list_names(&reader, Inode::ROOT).await.pop().unwrap();
+            assert!(copy.starts_with("output.conflict-munich"), "{copy}");
+            run_script(&fixture, &reader, "", &format!("{}; sleep 3", reaction.replace("COPY", &copy))).await;
+            retire_munich(&fixture).await;
+            assert!(read_tree(&reader).await.get("lost+found-munich/input") == Some(&input), "{reaction}");
+        });
+    }
+}
+
+#[test]
 fn displaced_files_are_not_saved_in_a_directory_that_a_user_can_read() {
     run_test(17, async |fixture| {
         let [reader, writer] = [AUSTIN, MUNICH].map(|site| fixture.create_client(site));
@@ -591,6 +614,14 @@ fn content_from_another_directory_returns_only_to_its_owner() {
             ("write d/sub/f; mv d/sub/f g", "g", 0o600),
             ("write d/sub/f; mv d/sub public", "public/f", 0o600),
             ("write d/sub/f; mv d/sub/f d/sub/g; mv d e", "e/sub/g", 0o644),
+            ("mv d/sub/f d/sub/g; write d/sub/f", "d/sub/f", 0o644),
+            ("mv d/sub/f d/sub/g; write d/sub/f; rm d/sub/g", "d/sub/f", 0o644),
+            ("mkdir p; mv d/sub/f p/g; write d/sub/f", "d/sub/f", 0o644),
+            ("mv d/sub/f d/sub/g; chmod d/sub/g 600; write d/sub/f", "d/sub/f", 0o600),
+            ("mv d/sub/f d/sub/g; chmod d/sub/g 600; write d/sub/f; rm d/sub/g; sleep 90", "d/sub/f", 0o600),
+            ("mv d/sub/f d/sub/g; chmod d/sub/g 600; write d/sub/g; write d/sub/f", "d/sub/f", 0o600),
+            ("mkdir p; chmod p 700; mv d/sub/f p/g; write d/sub/f", "d/sub/f", 0o600),
+            ("mkdir p; chmod p 700; mv d/sub/f p/g; write d/sub/f; rm p/g; sleep 90", "d/sub/f", 0o600),
         ];
         for index in 0..cases.len() {
             run_script(&fixture, &writer, &index.to_string(), "mkdir d/sub; write d/sub/f").await;

@@ -64,13 +64,18 @@ impl NamespaceService {
         Ok(locations)
     }
 
-    /// For those of `inodes` that are directories of `shard`.
+    /// For those of `inodes` that belong to `shard`.
     fn list_access_changes(&self, shard: ShardId, inodes: &[Inode]) -> Vec<(SiteId, Displacement)> {
         let table = self.state.get_table(shard);
-        let is_local = |&inode: &Inode| is_directory_inode(inode) && self.state.shards.get_home_shard(inode) == shard;
+        let is_local = |&inode: &Inode| self.state.shards.get_home_shard(inode) == shard;
         let find_change = |inode| {
-            let header = Header::decode(inode, table.get(&RowKey::Header(inode).encode()).as_deref());
-            let assignments = header.attributes.common.ownership.list_current_assignments();
+            let attributes = if is_directory_inode(inode) {
+                Header::decode(inode, table.get(&RowKey::Header(inode).encode()).as_deref()).attributes.common
+            } else {
+                let Ok(file) = File::load(inode, &mut &table);
+                file?.record.attributes
+            };
+            let assignments = attributes.ownership.list_current_assignments();
             let timestamp = assignments.filter_map(|(timestamp, ..)| timestamp).max()?;
             Some((timestamp.origin, Displacement { inode, time: timestamp.time, location: None, version: None }))
         };
@@ -111,6 +116,10 @@ impl NamespaceService {
                     && (user.check_access(version.ownership, FileKind::Regular, AccessMask::READ).is_err()
                         || !user.is_root_trusted && !has_access(inode, AccessMask::EXECUTE).await?)
                 {
+                    // To this user it is a change of access, which also concerns the earlier content of the file.
+                    if inodes.contains(&displacement.inode) {
+                        displacements.push((origin, Displacement { location: None, version: None, ..displacement }));
+                    }
                     continue;
                 }
                 if let Some(location) = displacement.location.as_mut().filter(|_| !is_named)

@@ -31,7 +31,7 @@ const COMMIT_TIMEOUT: Duration = Duration::from_secs(2);
 pub struct BalancerOptions {
     /// How long a node may be unreachable before its replicas and chunks are rebuilt elsewhere.
     pub dead_node_timeout: Duration,
-    /// The limit on the shards of a site that move at one time.
+    /// The limit on the shards of a site that move at one time. Those without space have a second one.
     pub max_move_count: usize,
 }
 

@@ -31,7 +31,7 @@ pub fn plan_map(layout: &Layout, map: &SiteMap, observations: &[Observation], ma
     for shard in layout.list_shards() {
         planner.map.placements[shard.to_index()] = planner.advance_move(shard);
     }
-    while planner.map.count_moves() < max_move_count && planner.start_move() {}
+    while planner.start_move(max_move_count) {}
     planner.spread_leaders();
     if planner.map == *map {
         planner.relieve_busiest_leader();
@@ -76,6 +76,11 @@ impl Planner<'_> {
 
     fn is_disk_full(&self, node_index: u16) -> bool {
         self.find_status(node_index).is_some_and(|status| status.is_disk_full)
+    }
+
+    /// A predecessor counts, so this holds until the end of a move.
+    fn is_out_of_space(&self, placement: &Placement) -> bool {
+        placement.list_nodes().filter(|&index| self.is_disk_full(index)).count() > REPLICA_COUNT / 2
     }
 
     fn has_bad_disk(&self, node_index: u16) -> bool {
@@ -178,20 +183,28 @@ impl Planner<'_> {
 
     /// Starts the most urgent move: off a dead node, off a full disk of a shard without space, off a draining node, or off
     /// the most loaded one. Returns false if none helps.
-    fn start_move(&mut self) -> bool {
+    ///
+    /// A shard without space can lack the quorum to end its move, so those shards have `max_move_count` to themselves.
+    fn start_move(&mut self, max_move_count: usize) -> bool {
+        let mut move_counts = [0; 2];
+        for placement in self.map.placements.iter().filter(|placement| placement.replica_move.is_some()) {
+            move_counts[usize::from(self.is_out_of_space(placement))] += 1;
+        }
         let loads = self.compute_planned_loads();
         let get_load = |index: u16| loads[usize::from(index)];
         let mut candidates = Vec::new();
         for shard in self.layout.list_shards() {
             let placement = self.map.get_placement(shard);
+            if move_counts[usize::from(self.is_out_of_space(placement))] >= max_move_count {
+                continue;
+            }
             let Some(target) = self.list_targets(placement).min_by_key(|&index| get_load(index)) else { continue };
             let ranks = (0..REPLICA_COUNT)
                 .filter(|&rank| placement.replica_move.is_none() && self.are_others_voters(shard, rank));
             for rank in ranks {
                 let source = placement.replicas[rank].node_index;
                 let state = self.get_state(source);
-                let is_out_of_space = self.is_disk_full(source)
-                    && self.list_other_nodes(shard, rank).any(|index| self.is_disk_full(index));
+                let is_out_of_space = self.is_disk_full(source) && self.is_out_of_space(placement);
                 if state != NodeState::Active
                     || is_out_of_space
                     || (get_load(source) > get_load(target) + self.layout.get_shard_weight(shard)

@@ -169,6 +169,23 @@ fn a_shard_with_two_full_disks_leaves_one_although_the_loads_are_even() {
 }
 
 #[test]
+fn the_move_of_a_shard_without_space_leaves_room_for_a_rebuild() {
+    let mut map = create_map(9);
+    let nodes = Vec::from_iter(map.placements[1].list_nodes());
+    let mut others = (0..9).filter(|index| !nodes.contains(index));
+    let (learner_index, dead_index) = (others.next().unwrap(), others.next().unwrap());
+    map.placements[1].replica_move = Some(ReplicaMove::Learning { rank: 0, node_index: learner_index });
+    let mut observations = Vec::from_iter((0..9).map(|index| observe_node(&map, index, index == dead_index)));
+    for &index in &nodes[..2] {
+        observations[usize::from(index)].status.as_mut().unwrap().is_disk_full = true;
+    }
+    let planned = plan_map(&create_layout(9), &map, &observations, 1);
+    let find_source = |placement: &Placement| Some(placement.replicas[placement.replica_move?.get_rank()].node_index);
+    assert_eq!(planned.placements.iter().filter(|placement| find_source(placement) == Some(dead_index)).count(), 1);
+    assert_eq!(planned.count_moves(), 2);
+}
+
+#[test]
 fn unsafe_changes_are_refused() {
     let assert_refused = |map: &SiteMap, change, expected: &str| {
         let message = apply_change(map, &change, None).unwrap_err();

@@ -17,14 +17,17 @@ each shard. A majority of sites would not do: in the first history, the restored
 
 A site whose disks were all emptied founds itself again, and its disks and every answer equal those of a first start. So each node records its first start
 in the cluster directory, and one that finds the record but no log does not count as a founder (`emptied_site_forks_history`). The record at first preceded
-the log, so a start that failed in between counted as an emptying. A model tester found that, and the log directory is now created first.
+the log, so a start that failed in between counted as an emptying. A model tester found that, and the log directory is now created first (`failed_first_start_holds_writes`).
 
-**Remains.** A machine that has lost that record too, or could not write it, has the files of a first start (`reinstalled_site_forks_history`, expected to
-fail). It must act as it did then, because any two new sites are documented to exchange writes. Requiring the answer of one fixed site would be safe, but
+At first one replica without a record made the site count as new, although the two others knew better (`partly_reinstalled_site_forks_history`). A founder now
+asks all three.
+
+**Remains.** Three machines that have all lost that record too, or could not write it, have the files of a first start (`reinstalled_site_forks_history`, expected to
+fail). They must act as they did then, because any two new sites are documented to exchange writes. Requiring the answer of one fixed site would be safe, but
 would hold the writes of deployments that start that site last.
 
 **Cost.** A site whose nodes all restart while another has never been started now waits for it, or for `site resume`. So does one whose cluster file
-is older than that of a peer. So does a site that is emptied and started again before its first use. An import opens a second snapshot. Sites that an earlier release imported learn the last item with the next write.
+is older than that of a peer. So does a site that is emptied and started again before its first use, or that loses a topology replica in its first second, before any peer has answered. An import opens a second snapshot. Sites that an earlier release imported learn the last item with the next write.
 
 **Test.** `a_lost_log_is_remembered_across_starts`, `a_site_that_is_restored_from_before_its_first_contact_sends_nothing`,
 `a_site_that_is_restored_with_a_layout_from_before_an_addition_sends_nothing` and `an_imported_site_detects_a_restore_of_its_idle_source`.

@@ -4,4 +4,4 @@
 from common import run_case
 from emptied_site_forks_history import check_history
 
-run_case(lambda work_directory: check_history(work_directory, are_machines_new=True))
+run_case(lambda work_directory: check_history(work_directory, reinstalled_count=3))

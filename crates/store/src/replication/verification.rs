@@ -6,8 +6,8 @@
 //! The result stays in memory, where no backup restores it, so it outlasts failovers and rolling restarts only as a copy. It
 //! holds for one history, so a topology replica copies it only once it has that log, and the other shards take it from the polls.
 //!
-//! While a process that has founded the site on its first disk runs, a site with which no answering one has ever had contact is not waited for.
-//! Later it is, because a backup can be older than any contact.
+//! While a process runs that has founded the site with three replicas on their first disks, a site with which no answering one has
+//! ever had contact is not waited for. Later it is, because a backup can be older than any contact.
 
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeSet;
@@ -46,6 +46,7 @@ const CONTACT_TIMESTAMP: u64 = 1;
 pub(crate) struct Verification {
     /// The last epoch of the topology shard that is known to be verified. An accepted loss starts another history.
     epoch: Cell<Option<u64>>,
+    is_founder: Cell<bool>,
 }
 
 impl Verification {
@@ -68,6 +69,8 @@ enum Request {
     IsFounder,
     /// For any replica of the topology shard.
     IsEpochVerified(u64),
+    /// For any replica of the topology shard: whether its node has no record of an earlier log.
+    IsOnFirstDisk,
 }
 
 #[derive(Default, Serialize, Deserialize)]
@@ -150,10 +153,21 @@ impl Replication {
         self.verification.raise_epoch(self.find_epoch());
     }
 
+    /// A reinstalled machine looks new, so one emptied replica shows that the site is not.
+    async fn confirm_founding(&self) {
+        if self.shards.consensus.has_founded(ShardId::TOPOLOGY) && !self.verification.is_founder.get() {
+            let (router, site) = (&self.shards.router, self.shards.site);
+            let answers =
+                (0..REPLICA_COUNT).map(|index| ask_replica(router, site, index, Request::IsOnFirstDisk, CALL_TIMEOUT));
+            self.verification.is_founder.set(!join_all(answers).await.contains(&false));
+        }
+    }
+
     async fn copy_verification(self: Rc<Self>) {
         let runtime = &self.shards.router.runtime;
         loop {
             if let Some(epoch) = self.find_epoch().filter(|_| !self.is_verified()) {
+                self.confirm_founding().await;
                 let confirmation = self.poll_own_replicas(Request::IsEpochVerified(epoch));
                 let result = runtime.run_with_timeout(CALL_TIMEOUT, confirmation).await;
                 self.verification.raise_epoch(result.ok().map(|()| epoch));
@@ -266,9 +280,8 @@ impl Replication {
         let is_confirmed = match request {
             Request::IsVerified => self.is_verified(),
             Request::IsEpochVerified(epoch) => self.verification.epoch.get() == Some(epoch),
-            Request::IsFounder => {
-                self.shards.consensus.has_founded(ShardId::TOPOLOGY) && !self.shards.options.is_emptied_node
-            }
+            Request::IsFounder => self.verification.is_founder.get(),
+            Request::IsOnFirstDisk => !self.shards.options.is_emptied_node,
             Request::Accept if shard == ShardId::TOPOLOGY => {
                 get_leader()?;
                 let is_accepted = !self.gossip.borrow().is_refused(site);

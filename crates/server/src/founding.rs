@@ -3,6 +3,8 @@
 //! Three empty replicas start a new group. But an empty node has the first map of its site, in which it can hold shards that
 //! have long moved to other nodes. So a replica of the topology shard first asks every node of the cluster file for a newer
 //! map, and the other shards wait for that one. That file can be as old as the map, so it also asks the other sites once.
+//!
+//! A majority of the topology replicas must each pass this check: a node follows another only once that has log entries.
 
 use std::rc::Rc;
 
@@ -20,6 +22,7 @@ pub(crate) fn guard_founding(
     router: Rc<ShardRouter>,
     site: SiteId,
     consensus: Rc<Consensus>,
+    is_cluster_file_outdated: bool,
 ) -> impl Future<Output = ()> {
     consensus.set_founding_blocked(true);
     async move {
@@ -29,13 +32,18 @@ pub(crate) fn guard_founding(
             if groups.iter().all(|group| group.last_index > 0) {
                 return;
             }
+            if attempt == 0 && is_cluster_file_outdated {
+                tracing::warn!(
+                    "the cluster file lacks an added node that this node has known, so it founds no site; copy the current file"
+                );
+            }
             let interval = router.membership.get_map(site).get_poll_interval();
             let replica = router.list_replicas(site, ShardId::TOPOLOGY)[attempt % REPLICA_COUNT];
             let status = get_node_status(&router, replica, interval).await;
             let mut replica_groups = status.iter().flat_map(|status| &status.consensus.groups);
             let fetch_map =
                 |node| router.membership.fetch_map(router.layout.get_shard_address(node, ShardId::TOPOLOGY), site);
-            if replica_groups.any(|group| group.shard == ShardId::TOPOLOGY && group.is_voter)
+            if replica_groups.any(|group| group.shard == ShardId::TOPOLOGY && group.is_voter && group.last_index > 0)
                 && fetch_map(replica).await
             {
                 break;
@@ -43,7 +51,7 @@ pub(crate) fn guard_founding(
             if groups.iter().any(|group| group.shard == ShardId::TOPOLOGY) {
                 let mut answers = join_all(unanswered_nodes.iter().copied().map(fetch_map)).await.into_iter();
                 unanswered_nodes.retain(|_| answers.next() == Some(false));
-                if unanswered_nodes.is_empty() {
+                if unanswered_nodes.is_empty() && !is_cluster_file_outdated {
                     let peers = router.layout.list_sites().filter(|&peer| peer != site);
                     join_all(peers.flat_map(|peer| router.list_replicas(peer, ShardId::TOPOLOGY)).map(fetch_map)).await;
                     break;

@@ -133,7 +133,7 @@ impl Membership {
 
     /// Returns when the known map of `site` lacks too few nodes of the cluster file to form a site. Until then, those can
     /// have replaced all nodes of the map, which can have been emptied and have founded the site again. They cannot have
-    /// done so with a file that lists those nodes, so it also returns if a topology replica has such a file.
+    /// done so with a file that lists those nodes, so it also returns if a majority of the topology replicas have one.
     pub async fn wait_for_listed_nodes(&self, site: SiteId) {
         while self.list_unmapped_nodes(site).len() >= REPLICA_COUNT {
             let newer_map = self.wait_for_newer_map(site, self.peek_map(site).version);
@@ -152,8 +152,9 @@ impl Membership {
         };
         let replies =
             join_all(self.peek_map(site).get_placement(ShardId::TOPOLOGY).list_voters().map(ask_replica)).await;
-        let mut counts = replies.iter().flatten().filter_map(|payload| decode::<usize>(payload).ok());
-        counts.any(|count| self.count_listed_nodes(site).saturating_sub(count) < REPLICA_COUNT)
+        let counts = replies.iter().flatten().filter_map(|payload| decode::<usize>(payload).ok());
+        counts.filter(|&count| self.count_listed_nodes(site).saturating_sub(count) < REPLICA_COUNT).count()
+            > REPLICA_COUNT / 2
     }
 
     fn count_listed_nodes(&self, site: SiteId) -> usize {

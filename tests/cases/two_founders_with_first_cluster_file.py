@@ -1,0 +1,7 @@
+#!/usr/bin/env python3
+"""Like founders_with_first_cluster_file, but one of the founding nodes has the current cluster file."""
+
+from common import run_case
+from founders_with_first_cluster_file import check_founding_nodes
+
+run_case(lambda work_directory: check_founding_nodes(work_directory, outdated_count=2))

@@ -94,6 +94,7 @@ impl File {
         let is_continuation =
             previous.is_some_and(|append| (append.thread, append.write_count) == (thread, write_count));
         if !is_continuation {
+            self.follow_replaced_base().await;
             self.wait_for_earlier_stores().await;
         }
         if may_continue && !is_continuation && self.may_clear_set_id_bits() {

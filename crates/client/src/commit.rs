@@ -229,7 +229,7 @@ impl Client {
         {
             return Ok(Some(current));
         }
-        self.wait_for_page_reads(state).await;
+        let _read_guard = self.wait_for_page_reads(state).await;
         let is_read_only = state.writer_count.get() == 0 && !state.is_dirty();
         let successor = if is_read_only { Some(current.clone()) } else { self.fetch_successor(state, false).await? };
         let Some(OpenFile { attributes, content, .. }) = successor else { return Ok(Some(current)) };

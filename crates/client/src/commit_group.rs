@@ -3,6 +3,7 @@
 //! If a program writes two files in turn, neither can be committed first: each has edits that depend on the other's. So
 //! the files are flushed at one instant, and committed in one transaction.
 
+use std::cell::RefCell;
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -122,7 +123,8 @@ impl Client {
         if let Some(model) = self.shared.process_model.get().filter(|_| trigger != Trigger::Edit) {
             model.write_back_mappings(self.thread, target.map(|state| state.id)).await;
         }
-        let barrier = Barrier { trigger, target, last_number: self.shared.files.get_last_number() };
+        let deferred_ids = &RefCell::default();
+        let barrier = Barrier { trigger, target, last_number: self.shared.files.get_last_number(), deferred_ids };
         let (runtime, mut deadline, mut attempt_count, mut regroup_count) = (self.get_runtime(), None, 0, 0);
         let (mut wait_count, mut write_backs) = (0, WriteBacks::default());
         loop {

@@ -9,6 +9,7 @@ use std::cell::{Cell, RefCell};
 use std::rc::Rc;
 use std::time::Duration;
 
+use futures_util::FutureExt;
 use pandofs_runtime::LocalBoxFuture;
 
 use crate::file_state::FileState;
@@ -44,6 +45,16 @@ pub struct TickCounts {
     pub system: u64,
 }
 
+/// A call that waits for a write-back.
+#[derive(Clone, Copy)]
+pub struct WaitingCall {
+    pub thread: ThreadId,
+    /// The content id of the file that it commits.
+    pub target: Option<u64>,
+    /// Whether the kernel can have locked pages of `target` for it.
+    pub has_locked_pages: bool,
+}
+
 /// What a mount knows about the processes behind its calls.
 pub trait ProcessModel {
     /// Call while `thread` runs, if the other methods can be asked about it after its exit.
@@ -65,6 +76,11 @@ pub trait ProcessModel {
         Box::pin(async { None })
     }
 
+    /// Whether `thread` is known to be blocked in a writing system call.
+    fn is_writing(&self, _thread: ThreadId) -> LocalBoxFuture<'_, bool> {
+        Box::pin(async { false })
+    }
+
     /// The number of writing system calls from which `thread` has returned, if that is known.
     fn get_write_count(&self, _thread: ThreadId) -> LocalBoxFuture<'_, Option<u64>> {
         Box::pin(async { None })
@@ -84,9 +100,10 @@ pub trait ProcessModel {
     /// `saved_content` is the [content id](crate::File::get_content_id) of a file that the call saves by itself.
     fn write_back_mappings(&self, caller: ThreadId, saved_content: Option<u64>) -> LocalBoxFuture<'_, ()>;
 
-    /// Like [`Self::write_back_mappings`], for any file but that with `locked_content`, for which it does not wait.
-    fn write_back_other_mappings(&self, writer: ThreadId, locked_content: Option<u64>) -> LocalBoxFuture<'_, ()> {
-        self.write_back_mappings(writer, locked_content)
+    /// Like [`Self::write_back_mappings`], for the stores of `writer`. Returns `false` if it has left out a file whose
+    /// write-back waits for `call`.
+    fn write_back_other_mappings(&self, writer: ThreadId, call: WaitingCall) -> LocalBoxFuture<'_, bool> {
+        Box::pin(self.write_back_mappings(writer, call.target.filter(|_| call.has_locked_pages)).map(|()| true))
     }
 
     /// Moves the other files that `caller` has open to their current versions, after it has locked `locked_content`.
@@ -189,6 +206,8 @@ pub(crate) struct Barrier<'a> {
     pub target: Option<&'a Rc<FileState>>,
     /// The number of the client's last edit before the call.
     pub last_number: u64,
+    /// The files whose edits can follow stores that the call cannot wait for. They count as stalled.
+    pub deferred_ids: &'a RefCell<Vec<u64>>,
 }
 
 impl Barrier<'_> {
@@ -215,7 +234,7 @@ impl Client {
     /// The files that `barrier` still waits for. A commit saves all edits of a file, so these include the dependencies
     /// of edits that were made after the call started.
     pub(crate) fn list_dependencies(&self, barrier: Barrier) -> Vec<Rc<FileState>> {
-        let Barrier { trigger, target, mut last_number } = barrier;
+        let Barrier { target, mut last_number, .. } = barrier;
         let is_earlier = |state: &FileState, number| state.origins.first_number.get() <= number;
         let mut candidates = self.shared.files.list_dirty_states();
         candidates.retain(|state| {
@@ -242,7 +261,7 @@ impl Client {
                 selected.push(state);
             }
             let is_needed = |state: &mut Rc<FileState>| {
-                is_earlier(state, last_number) && self.is_dependency(state, &callers, trigger)
+                is_earlier(state, last_number) && self.is_dependency(state, &callers, barrier)
             };
             added = candidates.extract_if(.., is_needed).collect();
             if added.is_empty() {
@@ -251,7 +270,7 @@ impl Client {
         }
     }
 
-    fn is_dependency(&self, state: &FileState, callers: &[ThreadId], trigger: Trigger) -> bool {
+    fn is_dependency(&self, state: &FileState, callers: &[ThreadId], barrier: Barrier) -> bool {
         let (origins, model) = (&state.origins, self.shared.process_model.get());
         // A mount does not see the reads that the kernel serves from its pages.
         let has_other_reader = state.reader_count.get() > 0 && state.handle_count.get() > 1;
@@ -262,8 +281,8 @@ impl Client {
         let may_have_read = has_other_reader
             || origins.opened_number.get() >= origins.first_number.get()
             || is_observed && origins.observers.borrow().iter().any(|observer| callers.contains(observer));
-        !origins.is_stalled.get()
-            || may_have_read && trigger != Trigger::Removal
+        !(origins.is_stalled.get() || barrier.deferred_ids.borrow().contains(&state.id))
+            || may_have_read && barrier.trigger != Trigger::Removal
             || origins.list_writers().iter().any(|&writer| callers.iter().any(|&caller| is_related(caller, writer)))
     }
 

@@ -11,6 +11,7 @@ use bytes::Bytes;
 use pandofs_chunks::FileEditor;
 use pandofs_protocol::{Call, Create, LockHolder, NewContent, NewFile, OpenFile};
 
+use crate::commit_group::STALL_TIME;
 use crate::dependencies::{ThreadId, Trigger};
 use crate::file_state::FileState;
 use crate::file_table::Epoch;
@@ -392,6 +393,9 @@ impl File {
     }
 
     pub async fn write_at(&self, offset: u64, data: &[u8]) -> Result<(), Error> {
+        if offset >= self.get_size() {
+            self.follow_replaced_base().await;
+        }
         self.wait_for_earlier_stores().await;
         let _view_guard =
             self.keep_unread_version(offset).await.inspect_err(|_| self.undo_cached_write(offset, data))?;
@@ -479,6 +483,19 @@ impl File {
     async fn refresh_if_outdated(&self) -> Result<(), Error> {
         let needs_refresh = self.state.is_outdated.get() && !self.state.pages.has_cache();
         if needs_refresh { self.refresh_base(&self.get_caller()).await } else { Ok(()) }
+    }
+
+    /// Call before an edit that waits for the data of the base. If that is slow, the site may have replaced the base.
+    pub(crate) async fn follow_replaced_base(&self) {
+        let (caller, editor) = (self.get_caller(), &self.state.editor);
+        if self.is_writable() && editor.may_lack_chunks() && !editor.is_dirty() {
+            let retention = Box::pin(caller.wait_for_data(editor.retain_unedited_base()));
+            if !matches!(caller.get_runtime().run_with_timeout(STALL_TIME, retention).await, Ok(Ok(()))) {
+                // The edit repeats the wait, and reports its error.
+                let _ = Box::pin(self.refresh_base(&caller)).await;
+            }
+            self.set_thread(caller.thread);
+        }
     }
 
     async fn refresh_base(&self, caller: &Client) -> Result<(), Error> {

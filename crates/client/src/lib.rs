@@ -68,7 +68,7 @@ pub use cache::{LeasePolicy, RecallHandler};
 pub use cancellation::Cancellation;
 pub use client::Client;
 pub use conflicts::Conflict;
-pub use dependencies::{ProcessModel, ThreadId, ThreadState, TickCounts};
+pub use dependencies::{ProcessModel, ThreadId, ThreadState, TickCounts, WaitingCall};
 pub use error::Error;
 pub use file::{File, OpenOptions};
 pub use incomplete_files::{EarlierVersion, IncompleteFile};

@@ -12,7 +12,7 @@ use futures_util::future::join_all;
 use pandofs_runtime::HashSet;
 
 use crate::commit_group::STALL_TIME;
-use crate::dependencies::{Barrier, Trigger};
+use crate::dependencies::{Barrier, Trigger, WaitingCall};
 use crate::file_state::FileState;
 use crate::{Client, File};
 
@@ -66,9 +66,14 @@ impl Client {
         let states = group.iter().filter(|state| state.earlier_stores.needs_write_back());
         let edit_counts = Vec::from_iter(states.map(|state| (state, state.earlier_stores.edit_count.get())));
         let writers = HashSet::from_iter(edit_counts.iter().flat_map(|(state, _)| state.origins.list_writers()));
-        let locked_content = barrier.target.filter(|_| barrier.trigger == Trigger::Edit).map(|state| state.id);
-        let write_back =
-            join_all(writers.into_iter().map(|writer| model.write_back_other_mappings(writer, locked_content)));
+        let (target, has_locked_pages) = (barrier.target.map(|state| state.id), barrier.trigger == Trigger::Edit);
+        let call = WaitingCall { thread: self.thread, target, has_locked_pages };
+        let write_back = join_all(writers.into_iter().map(async |writer| {
+            if !model.write_back_other_mappings(writer, call).await {
+                let states = edit_counts.iter().filter(|(state, _)| state.origins.list_writers().contains(&writer));
+                barrier.deferred_ids.borrow_mut().extend(states.map(|(state, _)| state.id));
+            }
+        }));
         // A write-back waits for locked pages: those of another edit, or of a read that waits for another site.
         let may_lack_pages = |state: &Rc<FileState>| state.find_claim().is_some() && state.editor.may_lack_chunks();
         if barrier.trigger != Trigger::Edit && !self.shared.files.list_all_states().iter().any(may_lack_pages) {
@@ -76,7 +81,12 @@ impl Client {
         } else if self.get_runtime().run_with_timeout(STALL_TIME, write_back).await.is_err() {
             return pauses;
         }
-        for (state, edit_count) in edit_counts {
+        // A later call commits the deferred files on which this one does not evidently depend.
+        let dependencies = self.list_dependencies(barrier);
+        let is_deferred = |state: &FileState| {
+            barrier.deferred_ids.borrow().contains(&state.id) && dependencies.iter().all(|other| other.id != state.id)
+        };
+        for (state, edit_count) in edit_counts.into_iter().filter(|(state, _)| !is_deferred(state)) {
             state.earlier_stores.ordered_count.update(|count| count.max(edit_count));
             state.earlier_stores.last_number.set(self.shared.files.get_last_number());
         }

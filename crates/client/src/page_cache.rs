@@ -29,6 +29,9 @@ pub trait PageCache {
     /// Precedes the invalidation for a version that is shorter than `content`, which has `size`.
     fn keep_longer_content(&self, _content: Snapshot, _size: u64) {}
 
+    /// Follows the start of the invalidation for another version.
+    fn record_replacement(&self) {}
+
     /// Completes with the invalidations that have been started.
     fn wait_for_invalidation(&self) -> LocalBoxFuture<'_, ()>;
 
@@ -288,6 +291,7 @@ impl Client {
     fn finish_base_change(&self, state: &Rc<FileState>, old: Option<Snapshot>) {
         state.renew_edit_times(FileTime::from_nanoseconds(self.get_runtime().get_wall_time()));
         state.pages.start_invalidation(0, state.editor.get_size(), None);
+        state.pages.list_caches().iter().for_each(|cache| cache.record_replacement());
         if let Some(old) = old {
             self.record_change(state, WHOLE_FILE, (old, 0));
         }

@@ -9,6 +9,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use pandofs_runtime::{HashMap, SharedRuntime};
+use tokio::sync::{Mutex, MutexGuard};
 
 use crate::file_state::FileState;
 use crate::{Client, File, ProcessModel, ThreadId, ThreadState, TickCounts};
@@ -48,6 +49,10 @@ struct ReadCall {
 #[derive(Default)]
 pub(crate) struct PageReads {
     calls: RefCell<HashMap<ThreadId, ReadCall>>,
+    /// Held from the wait for the calls to the end of the move, so that no further call starts. It is fair.
+    move_lock: Mutex<()>,
+    /// A call holds a clone from its admission until it is in `calls`.
+    admitted_calls: Rc<()>,
     running_count: Cell<usize>,
     /// A read holds a clone while it commits appends. It is not running yet, because a refresh can hold the lock that it needs.
     pub running_commits: Rc<()>,
@@ -108,6 +113,16 @@ impl PageReads {
         }
     }
 
+    /// Forgets the calls whose threads have gone on to a write, which can wait for a lock that the waiter holds.
+    async fn end_calls_before_writes(&self, model: &dyn ProcessModel) {
+        let calls = Vec::from_iter(self.calls.borrow().iter().map(|(&thread, call)| (thread, call.request_time)));
+        for (thread, request_time) in calls {
+            if matches!(model.get_thread_state(thread), ThreadState::Blocked) && model.is_writing(thread).await {
+                self.calls.borrow_mut().retain(|&each, call| (each, call.request_time) != (thread, request_time));
+            }
+        }
+    }
+
     /// The earlier reads of `caller` are known to have ended.
     async fn wait_for_pause(&self, runtime: &SharedRuntime, caller: ThreadId) {
         let deadline = runtime.get_monotonic_time() + MAX_WAIT_TIME;
@@ -129,9 +144,19 @@ impl PageReads {
 
 impl Client {
     /// Completes once no other thread is in a read of the pages of `state`, or the file has an edit, for which a read can wait.
-    pub(crate) async fn wait_for_page_reads(&self, state: &FileState) {
-        state.pages.reads.wait_for_pause(self.get_runtime(), self.thread).await;
-        self.wait_for_read_calls(state, || state.is_dirty() || Rc::strong_count(&state.running_edits) > 1).await;
+    /// No further read starts until the result is dropped.
+    pub(crate) async fn wait_for_page_reads<'a>(&self, state: &'a FileState) -> MutexGuard<'a, ()> {
+        let (reads, runtime) = (&state.pages.reads, self.get_runtime());
+        let is_cancelled = || state.is_dirty() || Rc::strong_count(&state.running_edits) > 1;
+        let guard = reads.move_lock.lock().await;
+        let deadline = runtime.get_monotonic_time() + MAX_WAIT_TIME;
+        while Rc::strong_count(&reads.admitted_calls) > 1 && !is_cancelled() && runtime.get_monotonic_time() < deadline
+        {
+            runtime.sleep(CALL_POLL_INTERVAL).await;
+        }
+        reads.wait_for_pause(runtime, self.thread).await;
+        self.wait_for_read_calls(state, is_cancelled).await;
+        guard
     }
 
     async fn wait_for_read_calls(&self, state: &FileState, is_cancelled: impl Fn() -> bool) {
@@ -161,6 +186,7 @@ impl Client {
             if reads.calls.borrow().is_empty() {
                 return;
             }
+            reads.end_calls_before_writes(&**model).await;
             if max_run_time > TICK_TIME * MIN_USER_TICK_COUNT as u32 {
                 reads.end_computing_calls(&**model).await;
             }
@@ -170,6 +196,13 @@ impl Client {
 }
 
 impl File {
+    /// Waits for a running move to another version. The next one waits for the result, which must be kept until
+    /// [`Self::record_cached_read`].
+    pub async fn admit_cached_read(&self) -> Rc<()> {
+        drop(self.state.pages.reads.move_lock.lock().await);
+        self.state.pages.reads.admitted_calls.clone()
+    }
+
     /// Completes once the system calls of [`Self::record_cached_read`] have returned. No new ones may start meanwhile.
     pub async fn wait_for_cached_reads(&self, is_cancelled: impl Fn() -> bool) {
         self.client.with_thread(ThreadId::UNKNOWN).wait_for_read_calls(&self.state, is_cancelled).await;

@@ -284,6 +284,7 @@ impl Client {
         }
         let _guard = state.version_lock.lock().await;
         let Some(file) = fetch_successor().await? else { return Ok(()) };
+        let _read_guard = self.wait_for_page_reads(state).await;
         self.move_state(state, file, mover).await.map(drop)
     }
 

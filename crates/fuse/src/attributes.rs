@@ -14,6 +14,9 @@ use crate::timeouts::TimedAttributes;
 impl Context {
     /// The kernel names a `handle` at the start of a `read`.
     pub async fn get_attributes(&self, node: INodeNo, handle: Option<FileHandle>) -> Result<TimedAttributes, Failure> {
+        if self.mount.size_lookups.is_walker(self.thread_id) && node != INodeNo::ROOT {
+            return self.serve_size_request();
+        }
         self.keep_previous_lookup();
         self.check_denial(node)?;
         self.request.record_caller(self.thread_id);
@@ -36,6 +39,7 @@ impl Context {
             {
                 self.use_file(&file).record_read();
             }
+            let _admission = file.admit_cached_read().await;
             file.wait_for_lowered_size(self.client.get_runtime()).await;
             self.use_file(&file).record_cached_read();
         }
@@ -50,7 +54,7 @@ impl Context {
     ) -> Result<TimedAttributes, Failure> {
         let inode = self.resolve_open_node(node).await?;
         let (file, is_truncation) = (self.mount.file_nodes.find_handle(node.0), request.size.is_some());
-        let _guard = file.as_ref().filter(|_| is_truncation).map(|file| file.node.truncation_lock.try_read());
+        let _guard = file.as_ref().filter(|_| is_truncation).map(|file| file.node.start_truncation(self.thread_id));
         // The kernel sends an empty request for `chown(-1, -1)`, and before a write to a file with set-id bits, which any
         // writer may make. The commit of that write clears the bits.
         let may_precede_write = !is_truncation

@@ -26,6 +26,8 @@ const BLOCKED_WRITER_TIMEOUT: Duration = Duration::from_millis(50);
 /// A read repeats a failed lookup of the size for this long.
 const LOOKUP_RETRY_TIMEOUT: Duration = Duration::from_secs(2);
 const LOOKUP_RETRY_DELAY: Duration = Duration::from_millis(5);
+/// Each queued append takes its offset from the excess size of the one before. So reads wait this long for the queue to empty.
+const APPEND_QUEUE_TIMEOUT: Duration = Duration::from_millis(100);
 
 #[derive(Default)]
 pub(crate) struct ExcessSizes {
@@ -33,6 +35,12 @@ pub(crate) struct ExcessSizes {
     longer_contents: RefCell<VecDeque<Rc<(Snapshot, u64)>>>,
     /// Fair, so reads and appends take turns.
     read_lock: Arc<RwLock<()>>,
+    /// Whether the holder of `read_lock` will wait for the invalidation of a further append.
+    is_excluding_reads: Cell<bool>,
+    /// The thread of the last append that has excluded reads. Its own next append has not been queued.
+    last_appender: Cell<Option<u32>>,
+    /// Each running write holds a clone.
+    pub running_writes: Rc<()>,
     /// The thread and the time of the last reply to a write.
     last_write: Cell<Option<(u32, Duration)>>,
     /// The last lookup of the size was given up.
@@ -60,10 +68,11 @@ impl ExcessSizes {
     /// Runs `lowering`, which returns whether the kernel has the current size, and drops the contents that have preceded it.
     pub async fn run_lowering(&self, node: &OpenNode, lowering: impl Future<Output = bool>) {
         let contents = self.longer_contents.borrow().clone();
-        self.has_failed_lookup.set(!lowering.await);
-        if let Some(file) = node.find_handle(|_| self.has_failed_lookup.get() && !contents.is_empty()) {
+        // The new size would cut the longer content in a running read.
+        if let Some(file) = node.find_handle(|_| !contents.is_empty()) {
             file.wait_for_cached_reads(|| !node.stalled_reads.is_empty()).await;
         }
+        self.has_failed_lookup.set(!lowering.await);
         self.longer_contents.borrow_mut().retain(|kept| !contents.iter().any(|content| Rc::ptr_eq(content, kept)));
     }
 
@@ -101,18 +110,31 @@ impl OpenFile {
             self.node.wait_for_invalidation().await;
         }
         sizes.has_failed_lookup.set(false);
+        self.node.wait_for_replacements().await;
     }
 
     /// Call just before the reply to a write after which the size in the kernel exceeds that of the file.
     /// `excludes_reads` must not be set for a cached write, whose locked page a read can be waiting for.
-    pub async fn undo_excess_size(&self, runtime: &SharedRuntime, excludes_reads: bool) {
-        let (node, mut guard) = (self.node.clone(), None);
-        if excludes_reads {
-            guard = Some(node.excess_sizes.read_lock.clone().write_owned().await);
-            self.wait_for_cached_reads(|| !node.stalled_reads.is_empty()).await;
+    pub async fn undo_excess_size(&self, runtime: &SharedRuntime, thread_id: u32, excludes_reads: bool) {
+        let node = self.node.clone();
+        if !excludes_reads || node.excess_sizes.is_excluding_reads.get() {
+            return node.start_invalidation(0, self.get_size());
         }
+        let guard = node.excess_sizes.read_lock.clone().write_owned().await;
+        self.wait_for_cached_reads(|| !node.stalled_reads.is_empty()).await;
         node.clone().start_invalidation(0, self.get_size());
+        node.excess_sizes.is_excluding_reads.set(true);
+        let may_have_queue = node.excess_sizes.last_appender.replace(Some(thread_id)) != Some(thread_id);
+        let timeout = if may_have_queue { APPEND_QUEUE_TIMEOUT } else { Duration::ZERO };
+        let (clock, deadline) = (runtime.clone(), runtime.get_monotonic_time() + timeout);
         runtime.spawn(async move {
+            let sizes = &node.excess_sizes;
+            while (node.is_being_invalidated() || Rc::strong_count(&sizes.running_writes) > 1)
+                && clock.get_monotonic_time() < deadline
+            {
+                clock.sleep(POLL_INTERVAL).await;
+            }
+            sizes.is_excluding_reads.set(false);
             node.wait_for_invalidation().await;
             drop(guard);
         });

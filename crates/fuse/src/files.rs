@@ -251,6 +251,7 @@ impl Context {
             return Ok(file.write_back_pages(offset, data).await.map(|()| length as u32)?);
         }
         node.record_size_request(self.thread_id);
+        let _running_write = node.excess_sizes.running_writes.clone();
         // A direct write returns after the invalidation that drops them.
         if !file.is_direct {
             node.excess_sizes.drop_longer_contents();
@@ -293,7 +294,7 @@ impl Context {
         let runtime = self.client.get_runtime();
         // The kernel has appended at the end of a longer version.
         if end > file.get_size() {
-            file.undo_excess_size(runtime, file.is_direct).await;
+            file.undo_excess_size(runtime, self.thread_id, file.is_direct).await;
         }
         node.record_size(end);
         node.excess_sizes.record_write_reply(self.thread_id, runtime.get_monotonic_time());

@@ -60,7 +60,8 @@ pub async fn serve_mount(
         .inspect_err(|error| tracing::warn!("`getcwd` will not follow the moves of other mounts: {error}"));
     let size_walker = Walker::start(std::path::absolute(mountpoint)?)
         .inspect_err(|error| tracing::warn!("`SEEK_END` can miss the truncations of other mounts: {error}"));
-    let size_lookups = SizeLookups::new(size_walker.ok(), client.get_runtime().generate_random());
+    let size_lookups =
+        SizeLookups::new(size_walker.ok(), std::path::absolute(mountpoint)?, client.get_runtime().generate_random());
     // The kernel bounds the queue: it has one request per blocked thread, and a limited number in the background.
     let (job_sender, mut job_receiver) = mpsc::unbounded_channel::<Job>();
     let mut session = Session::new(Adapter::new(job_sender), mountpoint, &create_config(&client, flags))?;

@@ -36,6 +36,9 @@ const REPLY_TIME: Duration = Duration::from_millis(30);
 /// A notification can wait for a page whose write-back the truncation blocks. It has raised the size before that wait.
 const SIZE_NOTIFICATION_TIMEOUT: Duration = Duration::from_secs(1);
 
+/// Bounds the wait of a read beside commits that keep moving the file to the versions of other mounts.
+const MAX_REPLACEMENT_WAIT_COUNT: usize = 16;
+
 /// The requests on a node that change the kernel's size of it.
 #[derive(Clone, Copy, Default)]
 struct SizeRequests {
@@ -62,6 +65,8 @@ pub(crate) struct OpenNode {
     deferred_until: Cell<Option<Duration>>,
     size_requests: Cell<SizeRequests>,
     requested_count: Cell<u64>,
+    /// Its value at the last move to another version.
+    replacement_count: Cell<u64>,
     completed_count: watch::Sender<u64>,
     /// Whether the kernel may have got pages since all were last dropped. Only those can be dirty.
     pub has_pages: Cell<bool>,
@@ -80,9 +85,19 @@ pub(crate) struct OpenNode {
     /// Counts the write-backs, and the releases of mappable handles.
     pub write_back_count: Cell<u64>,
     /// The kernel holds back the write-back of a file while it waits for its truncation.
-    pub truncation_lock: RwLock<()>,
+    /// This is the thread of the running one.
+    pub truncating_thread: Cell<Option<u32>>,
     /// The offset, the error and the end of the last read of a single page of this version that has failed.
     pub failed_page: Cell<Option<(u64, Error, Duration)>>,
+}
+
+/// Marks a node as being truncated until it is dropped. The kernel's lock of the file allows one at a time.
+pub(crate) struct RunningTruncation<'a>(&'a OpenNode);
+
+impl Drop for RunningTruncation<'_> {
+    fn drop(&mut self) {
+        self.0.truncating_thread.set(None);
+    }
 }
 
 impl OpenNode {
@@ -98,6 +113,7 @@ impl OpenNode {
             deferred_until: Cell::new(None),
             size_requests: Cell::default(),
             requested_count: Cell::new(0),
+            replacement_count: Cell::new(0),
             completed_count: watch::Sender::new(0),
             has_pages: Cell::new(false),
             write_back_lock: RwLock::new(()),
@@ -108,7 +124,7 @@ impl OpenNode {
             stalled_reads: StalledReads::default(),
             has_outdated_ownership: Cell::new(false),
             write_back_count: Cell::new(0),
-            truncation_lock: RwLock::new(()),
+            truncating_thread: Cell::new(None),
             failed_page: Cell::new(None),
         })
     }
@@ -143,6 +159,16 @@ impl OpenNode {
         *self.completed_count.borrow() < self.requested_count.get()
     }
 
+    /// Completes at an instant when the kernel has the size of the current version, and no pages of another.
+    pub async fn wait_for_replacements(&self) {
+        for _ in 0..MAX_REPLACEMENT_WAIT_COUNT {
+            if *self.completed_count.borrow() >= self.replacement_count.get() || self.deferred_until.get().is_some() {
+                return;
+            }
+            self.wait_for_invalidation().await;
+        }
+    }
+
     /// Runs `request`, whose reply has attributes, and which can move `file` to another version. Returns once the caller
     /// of `thread` will read no older page.
     pub async fn refresh_attributes<T>(&self, thread: u32, file: &OpenFile, request: impl Future<Output = T>) -> T {
@@ -175,6 +201,11 @@ impl OpenNode {
     /// Call before a reply that can raise the kernel's size to `size`.
     pub fn record_size(&self, size: u64) {
         self.max_size.update(|max_size| max_size.max(size));
+    }
+
+    pub fn start_truncation(&self, thread_id: u32) -> RunningTruncation<'_> {
+        self.truncating_thread.set(Some(thread_id));
+        RunningTruncation(self)
     }
 
     /// Call before the reply to a truncation. The kernel then sets its size, and waits for the pages past it.
@@ -214,7 +245,7 @@ impl OpenNode {
         let (size, max_size) = (self.find_handle(|_| true).map(|file| file.get_size()), self.max_size.get());
         let is_outdated = self.has_outdated_ownership.take() || size.is_some_and(|size| size < max_size);
         // The reply to a running truncation has the size.
-        if let Some(size) = size.filter(|_| is_outdated && self.truncation_lock.try_write().is_ok()) {
+        if let Some(size) = size.filter(|_| is_outdated && self.truncating_thread.get().is_none()) {
             self.reset_size(size);
             self.excess_sizes.wait_for_last_write(self.mount.client.get_runtime()).await;
             if !self.mount.send_size(self).await {
@@ -282,6 +313,10 @@ impl PageCache for OpenNode {
             self.deferred_until.set(is_deferred.then_some(now + REPLY_TIME));
             self.mount.client.get_runtime().spawn(self.clone().send_invalidations());
         }
+    }
+
+    fn record_replacement(&self) {
+        self.replacement_count.set(self.requested_count.get());
     }
 
     fn wait_for_invalidation(&self) -> LocalBoxFuture<'_, ()> {

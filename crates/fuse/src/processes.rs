@@ -5,8 +5,9 @@ use std::collections::hash_map::Entry;
 use std::rc::{Rc, Weak};
 use std::time::Duration;
 
+use futures_util::FutureExt;
 use futures_util::future::join_all;
-use pandofs_client::{Error, File, PageCache, ProcessModel, ThreadId, ThreadState, TickCounts};
+use pandofs_client::{Error, File, PageCache, ProcessModel, ThreadId, ThreadState, TickCounts, WaitingCall};
 use pandofs_runtime::{HashMap, HashSet, LocalBoxFuture};
 
 use crate::context::MountState;
@@ -14,6 +15,7 @@ use crate::credentials::{list_fields, read_process_file};
 use crate::files::OpenFile;
 use crate::open_node::OpenNode;
 use crate::process_files::{MAX_READER_THREAD_COUNT, ProcessFileReader};
+use crate::system_call::SystemCall;
 
 /// The kernel reuses a thread id only after it has gone through all the others.
 const LINEAGE_CACHE_TIME: Duration = Duration::from_secs(1);
@@ -25,6 +27,12 @@ const COUNTERS_TIMEOUT: Duration = Duration::from_secs(1);
 
 type Lineage = Rc<[u32]>;
 
+/// A call that waits for the write-back of one file, and blocks that of others by a locked page or a truncation.
+struct WriteBackWait {
+    blocked_contents: Vec<u64>,
+    awaited_content: u64,
+}
+
 pub(crate) struct Processes {
     mount: Weak<MountState>,
     lineages: RefCell<HashMap<ThreadId, Option<Rc<[u32]>>>>,
@@ -33,8 +41,7 @@ pub(crate) struct Processes {
     recorded_lineages: RefCell<[HashMap<ThreadId, Lineage>; 2]>,
     maps_reader: ProcessFileReader,
     counters_reader: ProcessFileReader,
-    /// The content ids of the files whose requests wait for a write-back, and can have locked pages.
-    locked_contents: RefCell<Vec<Weak<u64>>>,
+    write_back_waits: RefCell<Vec<Weak<WriteBackWait>>>,
 }
 
 impl Processes {
@@ -46,7 +53,7 @@ impl Processes {
             recorded_lineages: RefCell::default(),
             maps_reader: ProcessFileReader::new(MAX_READER_THREAD_COUNT, MAPS_TIMEOUT),
             counters_reader: ProcessFileReader::new(MAX_READER_THREAD_COUNT, COUNTERS_TIMEOUT),
-            locked_contents: RefCell::default(),
+            write_back_waits: RefCell::default(),
         }
     }
 
@@ -119,36 +126,50 @@ impl Processes {
         false
     }
 
-    /// Only an invalidation makes the kernel write back, and it drops the clean pages too. So this checks first that the
-    /// file is mapped.
-    async fn write_back_nodes(&self, caller: ThreadId, saved_content: Option<u64>, locked_content: Option<u64>) {
-        let Some(mount) = self.mount.upgrade() else { return };
-        let mut mappings = HashMap::default();
-        let (nodes, locked_content) = (mount.file_nodes.list_mappable_nodes(), locked_content.map(Rc::new));
-        self.locked_contents.borrow_mut().retain(|content| content.strong_count() > 0);
-        self.locked_contents.borrow_mut().extend(locked_content.iter().map(Rc::downgrade));
-        // Two requests that each block the write-back of their file must not wait for each other.
-        let is_skipped = |node: &OpenNode| {
-            let is_locked = |file: &OpenFile| {
-                self.locked_contents.borrow().iter().filter_map(Weak::upgrade).any(|id| *id == file.get_content_id())
-            };
-            node.find_handle(is_locked).is_some()
-                && (locked_content.is_some() || nodes.iter().any(|node| node.truncation_lock.try_write().is_err()))
+    /// Whether the write-back of `content` waits for that of one of `blocked_contents`, through the calls that block it.
+    fn is_waiting_for(&self, content: u64, blocked_contents: &[u64]) -> bool {
+        let waits = Vec::from_iter(self.write_back_waits.borrow().iter().filter_map(Weak::upgrade));
+        let (mut contents, mut visited) = (vec![content], HashSet::default());
+        while let Some(content) = contents.pop() {
+            if visited.insert(content) {
+                let blocking = waits.iter().filter(|wait| wait.blocked_contents.contains(&content));
+                contents.extend(blocking.map(|wait| wait.awaited_content));
+            }
+        }
+        blocked_contents.iter().any(|content| visited.contains(content))
+    }
+
+    /// Only an invalidation makes the kernel write back, and it drops the clean pages too. So this checks first that `writer`
+    /// has mapped the file. Returns `false` if it has left out such a file, because that wait would be a deadlock.
+    async fn write_back_nodes(&self, writer: ThreadId, saved_content: Option<u64>, call: WaitingCall) -> bool {
+        let Some(mount) = self.mount.upgrade() else { return true };
+        let (nodes, mut mappings, mut is_complete) = (mount.file_nodes.list_mappable_nodes(), HashMap::default(), true);
+        let get_content = |node: &OpenNode| node.find_handle(|_| true).map(|file| file.get_content_id());
+        let is_own_truncation = |node: &&Rc<OpenNode>| {
+            node.truncating_thread.get().is_some_and(|id| id == call.thread.0 || get_content(node) == call.target)
         };
+        let mut blocked_contents =
+            Vec::from_iter(nodes.iter().filter(is_own_truncation).filter_map(|node| get_content(node)));
+        blocked_contents.extend(call.target.filter(|_| call.has_locked_pages));
         for node in &nodes {
-            if is_skipped(node) {
+            let Some(awaited_content) = get_content(node) else { continue };
+            if self.is_waiting_for(awaited_content, &blocked_contents) {
+                if let Some(file) = node.find_mapping_handle(saved_content) {
+                    is_complete &= !self.has_mapping(&mount, &self.maps_reader, &file, writer, &mut mappings).await;
+                }
                 continue;
             }
+            let wait = Rc::new(WriteBackWait { blocked_contents: blocked_contents.clone(), awaited_content });
+            self.write_back_waits.borrow_mut().retain(|wait| wait.strong_count() > 0);
+            self.write_back_waits.borrow_mut().push(Rc::downgrade(&wait));
             drop(node.write_back_lock.write().await);
             let Some(file) = node.find_mapping_handle(saved_content) else { continue };
-            if self.has_mapping(&mount, &self.maps_reader, &file, caller, &mut mappings).await
-                && node.truncation_lock.try_write().is_ok()
-                && !is_skipped(node)
-            {
+            if self.has_mapping(&mount, &self.maps_reader, &file, writer, &mut mappings).await {
                 node.clone().start_invalidation(0, file.get_size());
                 node.wait_for_invalidation().await;
             }
         }
+        is_complete
     }
 }
 
@@ -182,6 +203,13 @@ impl ProcessModel for Processes {
         Box::pin(async move {
             let (mount, path) = (self.mount.upgrade()?, format!("/proc/{thread}/task/{thread}/stat").into());
             self.maps_reader.parse_file(mount.client.get_runtime(), path, parse_tick_counts).await?
+        })
+    }
+
+    fn is_writing(&self, ThreadId(thread): ThreadId) -> LocalBoxFuture<'_, bool> {
+        Box::pin(async move {
+            let Some(mount) = self.mount.upgrade() else { return false };
+            SystemCall::read(&mount, thread).await.is_some_and(|call| call.is_counted_write())
         })
     }
 
@@ -235,11 +263,12 @@ impl ProcessModel for Processes {
     }
 
     fn write_back_mappings(&self, caller: ThreadId, saved_content: Option<u64>) -> LocalBoxFuture<'_, ()> {
-        Box::pin(self.write_back_nodes(caller, saved_content, None))
+        let call = WaitingCall { thread: caller, target: saved_content, has_locked_pages: false };
+        Box::pin(self.write_back_nodes(caller, saved_content, call).map(drop))
     }
 
-    fn write_back_other_mappings(&self, writer: ThreadId, locked_content: Option<u64>) -> LocalBoxFuture<'_, ()> {
-        Box::pin(self.write_back_nodes(writer, None, locked_content))
+    fn write_back_other_mappings(&self, writer: ThreadId, call: WaitingCall) -> LocalBoxFuture<'_, bool> {
+        Box::pin(self.write_back_nodes(writer, None, call))
     }
 }
 

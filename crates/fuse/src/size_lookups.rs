@@ -1,9 +1,11 @@
 //! Lowers the kernel's size of an open file that another mount has shortened.
 //!
 //! No notification can, and the kernel ignores the size in a reply that an invalidation has overtaken. So a [`Walker`] looks up
-//! a name in the root that exists only for it, and gets the node of the file with its current size.
+//! a name in the root that exists only for it, gets the node of the file, and asks for its attributes. The kernel waits for the
+//! locked pages of the file when it takes a new size, so the lookup, which holds the lock of the root, must not bring it.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
+use std::path::PathBuf;
 use std::rc::{Rc, Weak};
 use std::sync::mpsc::{Receiver, TryRecvError};
 use std::time::Duration;
@@ -15,6 +17,7 @@ use tokio::sync::Mutex;
 use crate::context::{Context, MountState};
 use crate::convert::to_file_attr;
 use crate::errno::Failure;
+use crate::files::OpenFile;
 use crate::open_node::OpenNode;
 use crate::reply::DeferredValue;
 use crate::timeouts::TimedAttributes;
@@ -26,7 +29,10 @@ const LOOKUP_TIMEOUT: Duration = Duration::from_millis(500);
 
 pub(crate) struct SizeLookups {
     /// `None` if the thread could not be started.
-    walker: Option<Walker>,
+    walker: RefCell<Option<Walker>>,
+    mountpoint: PathBuf,
+    /// Whether the walker has got the reply with the size.
+    has_sent_size: Cell<bool>,
     name: Bytes,
     /// Held during a lookup. It has the result of a walk that was given up, until that has ended.
     abandoned_walk: Mutex<Option<Receiver<bool>>>,
@@ -34,13 +40,20 @@ pub(crate) struct SizeLookups {
 }
 
 impl SizeLookups {
-    pub fn new(walker: Option<Walker>, random: u64) -> Self {
+    pub fn new(walker: Option<Walker>, mountpoint: PathBuf, random: u64) -> Self {
         let name = format!(".pandofs-size-{random:x}").into();
-        Self { walker, name, abandoned_walk: Mutex::default(), current: RefCell::default() }
+        Self {
+            walker: RefCell::new(walker),
+            mountpoint,
+            has_sent_size: Cell::new(false),
+            name,
+            abandoned_walk: Mutex::default(),
+            current: RefCell::default(),
+        }
     }
 
     pub fn is_walker(&self, thread_id: u32) -> bool {
-        self.walker.as_ref().is_some_and(|walker| walker.thread_id == thread_id)
+        self.walker.borrow().as_ref().is_some_and(|walker| walker.thread_id == thread_id)
     }
 }
 
@@ -50,10 +63,18 @@ impl MountState {
         let (lookups, runtime) = (&self.size_lookups, self.client.get_runtime());
         let mut abandoned_walk = lookups.abandoned_walk.lock().await;
         abandoned_walk.take_if(|result| result.try_recv() != Err(TryRecvError::Empty));
-        let (None, Some(walker)) = (&*abandoned_walk, &lookups.walker) else { return false };
+        if abandoned_walk.is_some() {
+            // That walker waits for a page of another file, and ends afterwards. So does the invalidation of that file.
+            let replacement = lookups.has_sent_size.get().then(|| Walker::start(lookups.mountpoint.clone()));
+            let Some(Ok(walker)) = replacement else { return false };
+            lookups.walker.replace(Some(walker));
+            *abandoned_walk = None;
+        }
         lookups.current.replace(Rc::downgrade(node));
-        let (result, deadline) =
-            (walker.start_walk(vec![lookups.name.clone()]), runtime.get_monotonic_time() + LOOKUP_TIMEOUT);
+        lookups.has_sent_size.set(false);
+        let result = lookups.walker.borrow().as_ref().map(|walker| walker.start_stat(lookups.name.clone()));
+        let Some(result) = result else { return false };
+        let deadline = runtime.get_monotonic_time() + LOOKUP_TIMEOUT;
         while result.try_recv() == Err(TryRecvError::Empty) {
             if runtime.get_monotonic_time() > deadline {
                 *abandoned_walk = Some(result);
@@ -66,14 +87,29 @@ impl MountState {
 }
 
 impl Context {
-    pub fn serve_size_lookup(self) -> Result<DeferredValue<TimedAttributes>, Failure> {
+    fn find_walked_file(&self) -> Result<Rc<OpenFile>, Failure> {
         let node = self.mount.size_lookups.current.borrow().upgrade();
-        let file = node.and_then(|node| node.find_handle(|_| true)).ok_or(Errno::ENOENT)?;
+        Ok(node.and_then(|node| node.find_handle(|_| true)).ok_or(Errno::ENOENT)?)
+    }
+
+    pub fn serve_size_request(&self) -> Result<TimedAttributes, Failure> {
+        let file = self.find_walked_file()?;
+        let known = file.get_known_attributes();
+        let ino = INodeNo(self.mount.kernel_cache.inode_numbers.narrow_number(known.get_inode_number()));
+        let attributes = FileAttr { ino, size: file.get_size(), ..to_file_attr(&known) };
+        self.mount.file_nodes.record_size(file.node.id, attributes.size);
+        self.mount.size_lookups.has_sent_size.set(true);
+        Ok(TimedAttributes { attributes, attribute_timeout: Duration::ZERO, entry_timeout: Duration::ZERO })
+    }
+
+    pub fn serve_size_lookup(self) -> Result<DeferredValue<TimedAttributes>, Failure> {
+        let file = self.find_walked_file()?;
         Ok(Box::new(move || {
             let known = file.get_known_attributes();
             let id = self.mount.file_nodes.record_lookup(known.inode, file.node.id);
             let attributes = FileAttr { ino: INodeNo(id), size: file.get_size(), ..to_file_attr(&known) };
-            self.mount.file_nodes.record_size(id, attributes.size);
+            // The kernel then ignores the attributes of this reply, and of all earlier requests.
+            self.mount.kernel_cache.expire_attributes(id);
             TimedAttributes { attributes, attribute_timeout: Duration::ZERO, entry_timeout: Duration::ZERO }
         }))
     }

@@ -11,15 +11,15 @@ use std::sync::mpsc::{self, Receiver, Sender};
 use bytes::Bytes;
 use nix::fcntl::{OFlag, open, openat};
 use nix::sched::{CloneFlags, unshare};
-use nix::sys::stat::Mode;
+use nix::sys::stat::{Mode, fstat};
 use pandofs_client::ThreadState;
 
 use crate::processes::read_thread_state;
 
 const DIRECTORY_FLAGS: OFlag = OFlag::O_PATH.union(OFlag::O_DIRECTORY).union(OFlag::O_CLOEXEC);
 
-/// The names of a path from the root of the mount, and the sender of whether the walk has succeeded.
-type Walk = (Vec<Bytes>, Sender<bool>);
+/// The calls to make, given the mount point, and the sender of whether they have succeeded.
+type Walk = (Box<dyn FnOnce(&Path) -> nix::Result<()> + Send>, Sender<bool>);
 
 pub(crate) struct Walker {
     pub thread_id: u32,
@@ -31,8 +31,8 @@ impl Walker {
         let ((walks, receiver), (id_sender, id_receiver)) = (mpsc::channel::<Walk>(), mpsc::channel());
         std::thread::Builder::new().name("walker".into()).spawn(move || {
             let _ = id_sender.send(leave_descriptor_table().map(|()| nix::unistd::gettid().as_raw() as u32));
-            for (names, result_sender) in receiver {
-                let _ = result_sender.send(walk_path(&mountpoint, &names).is_ok());
+            for (walk, result_sender) in receiver {
+                let _ = result_sender.send(walk(&mountpoint).is_ok());
             }
         })?;
         Ok(Self { thread_id: id_receiver.recv().map_err(io::Error::other)??, walks })
@@ -40,8 +40,20 @@ impl Walker {
 
     /// The result receives whether the kernel has found a directory at `names`.
     pub fn start_walk(&self, names: Vec<Bytes>) -> Receiver<bool> {
+        self.start_calls(move |mountpoint| walk_path(mountpoint, &names))
+    }
+
+    /// Looks up `name` in the root, and then asks for its attributes without the lock of the root.
+    pub fn start_stat(&self, name: Bytes) -> Receiver<bool> {
+        self.start_calls(move |mountpoint| {
+            let root = open(mountpoint, DIRECTORY_FLAGS, Mode::empty())?;
+            fstat(openat(root, &name[..], OFlag::O_PATH | OFlag::O_CLOEXEC, Mode::empty())?).map(drop)
+        })
+    }
+
+    fn start_calls(&self, walk: impl FnOnce(&Path) -> nix::Result<()> + Send + 'static) -> Receiver<bool> {
         let (sender, receiver) = mpsc::channel();
-        let _ = self.walks.send((names, sender));
+        let _ = self.walks.send((Box::new(walk), sender));
         receiver
     }
 

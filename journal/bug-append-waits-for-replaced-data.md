@@ -1,0 +1,9 @@
+# An append waited for data that another mount had replaced
+
+Found by a model tester.
+
+- **Symptom.** In a partition, an append through an earlier handle failed with `EIO` after 6 s, although its site had overwritten the whole file.
+- **Cause.** An append waits for the data of its base, and the kernel asks for no attributes before a write.
+- **Fix.** If that wait fails or takes 0.5 s, the handle is refreshed, as by `fstat`. The same holds for a write past the end.
+- **Cost.** One call to a node in that case.
+- **Test.** `tests/cases/append_waits_for_replaced_data.py`.

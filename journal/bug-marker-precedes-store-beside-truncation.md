@@ -1,0 +1,13 @@
+# A marker was visible before an earlier store to a mapping that was being truncated
+
+Found by a model tester.
+
+- **Symptom.** A process stored to a mapping and wrote a marker. Another site showed only the marker, for up to 5 s.
+- **Cause.** A truncation or a locked page blocks the write-back of its file. To avoid deadlocks, every call skipped a file that was being truncated. Since the
+  [fix for two appenders](bug-remote-effect-precedes-cause.md), many also skipped one with a locked page. And the truncation itself committed the marker, as an earlier edit.
+- **Fix.** The mount records which file each call blocks and which it waits for, and skips a file only if that wait would close a cycle. A call that has skipped
+  a file leaves the later writes of its storing processes unsaved, unless it evidently depends on them.
+- **Limits.** If it does, as when one process stores, writes the marker and then truncates, no order is possible: the truncation must be saved before it returns,
+  and the stores cannot be. A truncation can now precede the unsaved write of an unrelated process that has mapped the truncated file.
+- **Cost.** The changes of a process that has mapped a file wait for a running truncation of it.
+- **Test.** `tests/cases/marker_precedes_store_beside_truncation.py`. A first version truncated in a loop and passed without the fix, because the next truncation saved the stores at once.

@@ -4,10 +4,7 @@ Model testers noted these from reading the code, or saw them once. Each still ha
 
 | Area | Lead |
 |---|---|
-| Retirement | One that stopped in its first phase is not finished by the retirement of another site. |
-| Commands | `status` reports no leader if only its own machine cannot reach it |
 | Checkers | No history covers permissions, the loss of a site, or full and corrupt disks |
 | Retirement | An append or a partial write through a descriptor from before it gives `EIO` (seen once). A file with a link in another directory returns with mode 600 |
-| Retirement | A file that replaced one link of a file that a survivor edited becomes empty. Deleting an incomplete conflict copy may hide a lost write |
-| Commands | `mount ./m/../m` does not replace a dead mount |
+| Retirement | A file that replaced one link of a file that a survivor edited becomes empty. |
 | Mounts | Set-id bits differed from tmpfs after `fallocate`, after a write by squashed root, and on an unlinked mapped file |

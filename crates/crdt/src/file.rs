@@ -157,7 +157,7 @@ impl Tombstone {
     }
 
     /// False for a replacement that follows an earlier rename or unlink.
-    fn is_unlink(&self) -> bool {
+    pub fn is_unlink(&self) -> bool {
         !self.follows_backup() || self.link.timestamp == self.removed_at
     }
 

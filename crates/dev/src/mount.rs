@@ -2,7 +2,7 @@
 
 use std::fs;
 use std::os::unix::ffi::OsStrExt;
-use std::path::{Path, PathBuf};
+use std::path::{Component, Path, PathBuf};
 use std::process::Command;
 use std::time::Duration;
 
@@ -51,18 +51,35 @@ impl MountProcess {
     }
 }
 
+/// The symbolic links that Linux follows in one path.
+const MAX_LINK_COUNT: usize = 40;
+
 /// Unmounts `mount_point` if the process that served it has died.
 pub fn remove_stale_mount(mount_point: &Path) -> Result<()> {
     // Unlike attributes, file system statistics are never answered from the kernel's cache.
     if nix::sys::statfs::statfs(mount_point).err() != Some(Errno::ENOTCONN) {
         return Ok(());
     }
-    // `canonicalize` fails on a dead mount. `statfs` has followed these links, so they form no cycle.
-    let mut path = std::path::absolute(mount_point)?.components().collect::<PathBuf>();
-    while let Ok(target) = path.read_link() {
-        path = path.with_file_name(target).components().collect();
+    // `canonicalize` fails on a dead mount.
+    let mut path = cancel_parent_components(&std::path::absolute(mount_point)?);
+    for _ in 0..MAX_LINK_COUNT {
+        let Ok(target) = path.read_link() else { break };
+        path = cancel_parent_components(&path.with_file_name(target));
     }
     detach_mount(&path)
+}
+
+/// Removes each `NAME/..` whose `NAME` is not a symbolic link. The kernel cannot resolve `..` in a dead mount.
+fn cancel_parent_components(path: &Path) -> PathBuf {
+    let mut result = PathBuf::new();
+    for component in path.components() {
+        if component == Component::ParentDir && result.file_name().is_some() && result.read_link().is_err() {
+            result.pop();
+        } else {
+            result.push(component);
+        }
+    }
+    result
 }
 
 /// Removes every FUSE mount at the canonical path `mount_point`, even if it is busy.

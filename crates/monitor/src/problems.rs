@@ -190,7 +190,8 @@ fn list_site_problems(site: &SiteReport, now: f64) -> Vec<Problem> {
     }
     let mut problems = Vec::new();
     if let Some(shards) = format_shards(&site.unavailable_shards) {
-        let description = format!("no leader, so calls fail and replication stops: {shards}");
+        let description =
+            format!("no leader answers from this machine; without one, calls fail and replication stops: {shards}");
         problems.push(create_problem(
             Unavailable,
             description,

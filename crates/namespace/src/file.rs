@@ -4,7 +4,7 @@ use std::convert::Infallible;
 
 use bytes::Bytes;
 use pandofs_chunks::Manifest;
-use pandofs_crdt::{FileKind, FileRecord, Inode, Location, Ownership, Version, VersionRows};
+use pandofs_crdt::{FileKind, FileRecord, Inode, Location, Ownership, Tombstone, Version, VersionRows};
 use pandofs_protocol::{Attributes, Content, FileLocation, OpenFile, VersionId};
 use pandofs_runtime::probe;
 use pandofs_storage::{KeyRange, ScanLimit, Table};
@@ -223,7 +223,13 @@ impl File {
         let is_local_unlink = is_deleted
             && tombstones.iter().any(|each| each.removed_at.origin == site)
             && (tombstones.len() == 1 || source.get_row(get_file_lock(inode), &key)?.is_none());
-        let Location { parent, name } = self.get_last_location().clone();
+        // A name that this site has removed earlier can be in a directory that more users may read.
+        let is_other_name = |each: &&Tombstone| each.is_unlink() && each.removed_at.origin != site;
+        let is_own_name = self.record.find_last_unlink().is_some_and(|each| each.removed_at.origin == site);
+        let remote_unlink =
+            tombstones.iter().rfind(is_other_name).filter(|_| is_deleted && !is_local_unlink && is_own_name);
+        let Location { parent, name } =
+            remote_unlink.map_or(self.get_last_location(), |each| &each.link.location).clone();
         Ok(FileLocation { inode, parent, name, is_deleted, is_local_unlink })
     }
 

@@ -40,6 +40,24 @@ pub async fn append_and_sync(file: &File, data: &str) {
 }
 
 #[test]
+fn a_file_does_not_return_under_a_link_that_its_site_has_removed() {
+    run_test(1, async |fixture| {
+        let [local, remote] = [AUSTIN, MUNICH].map(|site| fixture.create_client(site));
+        let [file, _] = open_writers(&fixture, b"0").await;
+        local.create_link(local.resolve_path(b"log").await.unwrap(), Inode::ROOT, b"public").await.unwrap();
+        fixture.cluster.wait_for_replication().await;
+        fixture.cluster.simulation.cut_link(AUSTIN, MUNICH);
+        remote.remove_file(Inode::ROOT, b"log").await.unwrap();
+        fixture.sleep(Duration::from_secs(1)).await;
+        local.remove_file(Inode::ROOT, b"public").await.unwrap();
+        fixture.cluster.simulation.heal_network();
+        fixture.cluster.wait_for_replication().await;
+        append_and_sync(&file, "1").await;
+        assert_eq!(fixture.read_converged_files("").await, [("log".into(), "01".into())]);
+    });
+}
+
+#[test]
 fn writers_of_one_site_bring_back_one_file() {
     for seed in 0..8 {
         run_test(seed, async |fixture| {

@@ -10,7 +10,7 @@ use pandofs_crdt::{
     AccessClass, AttributeUpdate, Attributes, Call, Content, DirectoryState, FileChange, FileKind, FileRecord,
     FileTime, FileUpdate, Inode, Location, Name, Ownership, Plan, TopologyLock, View, format_conflict_name,
 };
-use pandofs_protocol::{AccessMask, Commit, CommitOutcome, Error, NewContent, PurgedFile, Revive};
+use pandofs_protocol::{AccessMask, Commit, CommitOutcome, Error, FileLocation, NewContent, PurgedFile, Revive};
 use pandofs_runtime::codec::encode;
 use pandofs_store::{LockMode, Write};
 
@@ -65,8 +65,10 @@ impl Mutation<'_, '_> {
             },
             (Err(failure), _) => return Err(failure),
         };
-        let (Location { parent, name }, attributes) =
-            (source.get_last_location().clone(), Some(&source.record.attributes));
+        let home = self.state.shards.get_home_shard(source.inode);
+        let FileLocation { parent, name, .. } =
+            source.load_location(self.service.store.site, &mut (&mut *self.transaction, home))?;
+        let attributes = Some(&source.record.attributes);
         let ownership = self.user.get_ownership_after_write(source.get_ownership()).unwrap_or(source.get_ownership());
         let Some((mut parent, ancestors)) = self.list_deleted_ancestors(parent)? else {
             return self

@@ -136,7 +136,7 @@ bengaluru  200 of 200  25%           7           800.00 KiB     0 B
 hsinchu    200 of 200  25%           7           800.00 KiB     0 B
 sydney     0 of 200    unknown       unknown     unknown        unknown
 
-munich: no leader, so calls fail and replication stops: shards topology, 3
+munich: no leader answers from this machine; without one, calls fail and replication stops: shards topology, 3
   -> Start the nodes that are down. A shard needs two of three, and a new site all of its nodes.
 sydney: none of its 200 nodes answers from this machine
   -> Check that they run, the network, and this machine's certificate. \

@@ -5,6 +5,11 @@ Model testers noted these from reading the code, or saw them once. Each still ha
 | Area | Lead |
 |---|---|
 | Checkers | No history covers permissions, the loss of a site, or full and corrupt disks |
-| Retirement | An append or a partial write through a descriptor from before it gives `EIO` (seen once). A file with a link in another directory returns with mode 600 |
-| Retirement | A file that replaced one link of a file that a survivor edited becomes empty. |
 | Mounts | Set-id bits differed from tmpfs after `fallocate`, after a write by squashed root, and on an unlinked mapped file |
+
+## Ruled out
+
+| Lead | What a model tester tried |
+|---|---|
+| A retirement that stopped in its first phase is not finished by that of another site | In three runs, `status` named it, and naming both sites finished it, as the runbook says |
+| A file that replaced one link of a file that a survivor edited becomes empty | Only if the survivor overwrote the content concurrently, which is documented. Its edit survives |

@@ -300,13 +300,14 @@ impl FileState {
         if attributes.version == Some(self.get_base_version()) {
             self.base.set(attributes);
             self.is_diverged.set(false);
-        } else if !self.is_dirty() {
+        } else if !self.is_dirty() || self.has_abandoned_edits.get() {
             if is_superseded {
                 return None;
             }
             self.is_outdated.set(true);
         }
-        Some(self.apply_edits(attributes))
+        // Abandoned edits stay until a commit that waits for data has released the version lock.
+        Some(if self.has_abandoned_edits.get() { attributes } else { self.apply_edits(attributes) })
     }
 
     pub fn mark_private(&self) {

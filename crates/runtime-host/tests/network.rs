@@ -13,8 +13,8 @@ use pandofs_cluster_config::{CLUSTER_FILE_NAME, ClusterConfig, ClusterDirectory,
 use pandofs_runtime::codec::{decode, encode};
 use pandofs_runtime_host::{GatewayPreamble, HostNetwork, Identity, LoopQueues, create_router, run_on_runtime};
 use pandofs_transport::{
-    CallError, LoopAddress, MAX_MESSAGE_BYTES, Membership, Network, NodeId, Plane, Request, Role, Service, SiteId,
-    SiteMap,
+    CallError, LoopAddress, MAX_MESSAGE_BYTES, Membership, Network, NodeId, NodeRecord, Plane, Request, Role, Service,
+    SiteId, SiteMap,
 };
 use support::TestCluster;
 use tokio::io::{AsyncReadExt, AsyncWriteExt, copy_bidirectional};
@@ -395,5 +395,38 @@ fn a_process_whose_nodes_are_all_gone_finds_a_new_one_in_the_cluster_file() {
         server.publish_map(site, Rc::new(SiteMap { version: 1, ..SiteMap::create_initial(&client.layout, site) }));
         server.serve_map(site);
         timeout(TEST_TIMEOUT, client.membership.wait_for_newer_map(site, 0)).await.unwrap();
+    });
+}
+
+#[test]
+fn a_node_finds_an_added_node_through_another_site_but_adopts_only_the_map_of_its_own() {
+    run_on_runtime(async |runtime| {
+        let (mut cluster, site) = (TestCluster::create(), LOCAL.site);
+        let router = create_router(runtime.clone(), &cluster.directory, Identity::Node(LOCAL)).unwrap();
+        let listeners = [(); 2].map(|()| std::net::TcpListener::bind("127.0.0.1:0").unwrap());
+        let [address, data_address] = listeners.map(|listener| listener.local_addr().unwrap().to_string());
+        let config = NodeConfig {
+            name: "austin-3".into(),
+            address,
+            data_address,
+            data_directory: None,
+            reuses_addresses: false,
+        };
+        let path = cluster.directory.get_path().join(CLUSTER_FILE_NAME);
+        let first_file = fs::read(&path).unwrap();
+        let added_node = cluster.directory.append_node(site, &config).unwrap();
+        let mut map = SiteMap::create_initial(&router.layout, site);
+        map.nodes.push(NodeRecord { addresses: Some(config.get_addresses()), ..map.nodes[0].clone() });
+        let mut servers = Vec::new();
+        for (node, version) in [(added_node, 1), (REMOTE, 2)] {
+            let network = HostNetwork::listen(&cluster.directory, node, Plane::Metadata).await.unwrap();
+            let server = Membership::new(runtime.clone(), network, router.layout.clone());
+            server.publish_map(site, Rc::new(SiteMap { version, ..map.clone() }));
+            server.serve_map(node.site);
+            servers.push(server);
+        }
+        fs::write(&path, first_file).unwrap();
+        router.membership.serve_map(site);
+        assert_eq!(timeout(TEST_TIMEOUT, router.membership.wait_for_newer_map(site, 0)).await.unwrap().version, 1);
     });
 }

@@ -33,9 +33,11 @@ pub struct MapCache {
     sites: RefCell<BTreeMap<SiteId, KnownSite>>,
     /// The nodes of the cluster file, which may include some that are in no known map.
     listed_nodes: RefCell<BTreeSet<NodeId>>,
-    /// From the last time that the cluster file was read again.
+    /// From the last time that the cluster file was read again, and from other sites.
     listed_addresses: RefCell<BTreeMap<NodeId, NodeAddresses>>,
     is_reloading: Cell<bool>,
+    /// Set in a node, which stores the maps of this site and drops replicas by them.
+    own_site: Cell<Option<SiteId>>,
     /// The event loops that [`Membership::request_map`] is waiting for.
     pending_sources: RefCell<BTreeSet<LoopAddress>>,
     changed: Notify,
@@ -49,6 +51,10 @@ struct KnownSite {
 impl MapCache {
     pub fn set_listed_nodes(&self, nodes: impl IntoIterator<Item = NodeId>) {
         self.listed_nodes.replace(nodes.into_iter().collect());
+    }
+
+    pub fn set_own_site(&self, site: SiteId) {
+        self.own_site.set(Some(site));
     }
 
     pub fn find_addresses(&self, node: NodeId) -> Option<NodeAddresses> {
@@ -175,15 +181,36 @@ impl Membership {
         self.request_map_of_site(source, source.node.site);
     }
 
-    /// `source` can be at another site than `site`.
+    /// `source` can be at another site than `site`. Its map can then be from before a restore of `site`, so a node of `site`
+    /// only learns from it which nodes to ask.
     pub(crate) fn request_map_of_site(&self, source: LoopAddress, site: SiteId) {
         if self.network.get_map_cache().pending_sources.borrow_mut().insert(source) {
             let membership = self.clone();
             self.runtime.spawn(async move {
-                membership.fetch_map(source, site).await;
+                if source.node.site != site && membership.network.get_map_cache().own_site.get() == Some(site) {
+                    membership.fetch_added_nodes(source, site).await;
+                } else {
+                    membership.fetch_map(source, site).await;
+                }
                 membership.network.get_map_cache().pending_sources.borrow_mut().remove(&source);
             });
         }
+    }
+
+    async fn fetch_added_nodes(&self, source: LoopAddress, site: SiteId) {
+        let Some(Some(map)) = self.call_map_service(source, site).await else { return };
+        let (cache, known_count) = (self.network.get_map_cache(), self.peek_map(site).nodes.len());
+        for index in map.list_members().filter(|&index| usize::from(index) >= known_count) {
+            let (node, addresses) = (NodeId { site, index }, map.nodes[usize::from(index)].addresses.clone());
+            cache.listed_nodes.borrow_mut().insert(node);
+            cache.listed_addresses.borrow_mut().extend(addresses.map(|addresses| (node, addresses)));
+        }
+    }
+
+    /// `None` without an answer, and `Some(None)` if `source` has no newer map.
+    async fn call_map_service(&self, source: LoopAddress, site: SiteId) -> Option<Option<SiteMap>> {
+        let request = encode(&(site, self.peek_map(site).version));
+        decode(&self.network.call(source, Service::SiteMap, request, FETCH_TIMEOUT).await.ok()?).ok()
     }
 
     /// Reads the cluster file again in the background.
@@ -222,6 +249,7 @@ impl Membership {
     /// Makes this process, a node of `site`, serve maps. The request is any site and the caller's version of its map. The
     /// reply is a newer map, if there is one.
     pub fn serve_map(&self, site: SiteId) {
+        self.network.get_map_cache().set_own_site(site);
         self.access_site(site, |known| known.polling.source_shard.set(Some(ShardId::TOPOLOGY)));
         let membership = self.clone();
         let handler = move |Request { payload, responder, .. }| {
@@ -246,12 +274,11 @@ impl Membership {
     pub async fn fetch_map(&self, source: LoopAddress, site: SiteId) -> bool {
         let is_own_site = source.node.site == site;
         let start = self.runtime.get_monotonic_time();
-        let version = self.peek_map(site).version;
-        let reply = self.network.call(source, Service::SiteMap, encode(&(site, version)), FETCH_TIMEOUT).await;
+        let reply = self.call_map_service(source, site).await;
         if is_own_site && self.runtime.get_monotonic_time() >= start + FETCH_TIMEOUT {
             self.access_site(site, |known| known.polling.has_timeout.set(true));
         }
-        let Some(newer) = reply.ok().and_then(|payload| decode::<Option<SiteMap>>(&payload).ok()) else { return false };
+        let Some(newer) = reply else { return false };
         newer.into_iter().for_each(|map| self.publish_map(site, Rc::new(map)));
         self.access_site(site, |known| known.polling.has_answer.update(|has_answer| has_answer || is_own_site));
         true

@@ -80,6 +80,7 @@ impl ChunkServer {
         database: Rc<Database>,
         epoch_source: EpochSource,
     ) -> io::Result<Rc<Self>> {
+        network.get_map_cache().set_own_site(node.site);
         let replicas = Replicas::new(runtime.clone(), network.clone(), layout.clone(), node.site, Service::ChunkPeer);
         let store = Store::open(runtime.clone(), replicas.membership.clone(), node, disk, database).await?;
         if let Some(map) = store.index.find_map() {

@@ -1,0 +1,20 @@
+# A restored site took its later map from a peer, and dropped its replicas (partly open)
+
+**Found by** a model tester, from reading the code.
+
+**Symptom.** A site of six nodes was restored from a backup that preceded one `node add`. Its nodes started 4 s apart. Shards then had no leader,
+and nodes deleted replicas that they had just got back.
+
+**Cause.** A node that reaches no topology replica asks another site for its own site's map. That site still had the map from before the restore, whose
+version is higher. The node adopted it, and passed it on.
+
+**Fix.** From another site's copy, a node only learns which added nodes exist. It asks those, and adopts only what a node of its own site answers. An empty
+topology replica still adopts such a copy before it founds a site.
+
+**Cost.** A node whose peers were all replaced needs a further step of its search.
+
+**Remains.** The other sites keep the later map, because nothing orders two histories of maps. If that has none of a shard's restored nodes, replication
+stops until their nodes restart (`peers_keep_later_map_of_restored_site`, expected to fail). A rolling restart resumed it, and nothing was lost. Accepting an older map
+when no known node answers was rejected: the same rule would accept the map of removed founders.
+
+**Test.** The case `restored_site_adopts_later_map`, and `a_node_finds_an_added_node_through_another_site_but_adopts_only_the_map_of_its_own`.

@@ -1,0 +1,49 @@
+#!/usr/bin/env python3
+"""austin has six nodes, and is backed up while stopped. A node is added and takes over replicas, without any write. Then the backup
+is restored, the added node is gone, and the nodes of the topology shard start last. Control: no node is added.
+Right outcome: austin has the file of the backup, and exchanges new ones with munich."""
+
+import time
+from pathlib import Path
+
+from common import IS_CONTROL, Cluster, Result, run_case, run_command
+
+
+def check_restore(work_directory: Path, node_count: int = 6, are_nodes_replaced: bool = False) -> Result:
+    cluster = Cluster(work_directory, f"--sites 2 --shards 3 --nodes {node_count}")
+    nodes = [f"austin-{index}" for index in range(node_count)]
+    (cluster.get_mount("austin") / "file").write_text("saved")
+    cluster.sync_sites()
+    run_command("fusermount3", "-u", cluster.get_mount("austin"))
+    time.sleep(3)
+    for node in nodes:
+        cluster.stop_node(node)
+    for node in nodes:
+        run_command("cp", "-a", "--sparse=always", cluster.directory / "data" / node, work_directory / node)
+    for node in nodes:
+        cluster.run_dev("node start", node)
+    for _ in range(0 if IS_CONTROL else node_count if are_nodes_replaced else 1):
+        cluster.run_dev("node add", "austin")
+    for node in [] if IS_CONTROL else nodes if are_nodes_replaced else nodes[-1:]:
+        cluster.run_admin("node drain", node, "--timeout", 50)
+    time.sleep(5)
+    for node in cluster.get_node_pids():
+        if node.startswith("austin"):
+            cluster.run_dev("node kill", node)
+    for node in nodes:
+        cluster.run_dev("node wipe", node)
+        run_command("cp", "-aT", work_directory / node, cluster.directory / "data" / node)
+    for node in reversed(nodes):
+        cluster.run_dev("node start", node)
+        time.sleep(4)
+    mount = work_directory / "new-mount"
+    mount.mkdir()
+    cluster.run_admin("mount", "--site", "austin", "--log-file", work_directory / "mount.log", mount)
+    (mount / "new").write_bytes((mount / "file").read_bytes() * 100_000)
+    (cluster.get_mount("munich") / "other").write_text("other" * 100_000)
+    is_synchronized = cluster.sync_sites(30, check=False)
+    return Result(is_synchronized and (mount / "file").read_text() == "saved", f"{is_synchronized=}")
+
+
+if __name__ == "__main__":
+    run_case(check_restore)

@@ -9,5 +9,7 @@ Found by a model tester.
   a file leaves the later writes of its storing processes unsaved, unless it evidently depends on them.
 - **Limits.** If it does, as when one process stores, writes the marker and then truncates, no order is possible: the truncation must be saved before it returns,
   and the stores cannot be. A truncation can now precede the unsaved write of an unrelated process that has mapped the truncated file.
+- **Regression.** A model tester found that a truncation then preceded a write that its process had read, although the writer had mapped nothing. Only the writer's own
+  mapping now defers its file, and a read counts as evidence for a truncation too. `tests/cases/truncation_precedes_write_that_it_read.py` shows it.
 - **Cost.** The changes of a process that has mapped a file wait for a running truncation of it.
 - **Test.** `tests/cases/marker_precedes_store_beside_truncation.py`. A first version truncated in a loop and passed without the fix, because the next truncation saved the stores at once.

@@ -100,8 +100,8 @@ pub trait ProcessModel {
     /// `saved_content` is the [content id](crate::File::get_content_id) of a file that the call saves by itself.
     fn write_back_mappings(&self, caller: ThreadId, saved_content: Option<u64>) -> LocalBoxFuture<'_, ()>;
 
-    /// Like [`Self::write_back_mappings`], for the stores of `writer`. Returns `false` if it has left out a file whose
-    /// write-back waits for `call`.
+    /// Like [`Self::write_back_mappings`], for the stores of `writer`. Returns `false` if it has left out a file that
+    /// `writer` itself has mapped, because its write-back waits for `call`.
     fn write_back_other_mappings(&self, writer: ThreadId, call: WaitingCall) -> LocalBoxFuture<'_, bool> {
         Box::pin(self.write_back_mappings(writer, call.target.filter(|_| call.has_locked_pages)).map(|()| true))
     }
@@ -206,7 +206,7 @@ pub(crate) struct Barrier<'a> {
     pub target: Option<&'a Rc<FileState>>,
     /// The number of the client's last edit before the call.
     pub last_number: u64,
-    /// The files whose edits can follow stores that the call cannot wait for. They count as stalled.
+    /// The files whose edits can follow stores that the call cannot wait for. It commits them only on evidence of a dependency.
     pub deferred_ids: &'a RefCell<Vec<u64>>,
 }
 
@@ -281,8 +281,9 @@ impl Client {
         let may_have_read = has_other_reader
             || origins.opened_number.get() >= origins.first_number.get()
             || is_observed && origins.observers.borrow().iter().any(|observer| callers.contains(observer));
-        !(origins.is_stalled.get() || barrier.deferred_ids.borrow().contains(&state.id))
-            || may_have_read && barrier.trigger != Trigger::Removal
+        let is_stalled = origins.is_stalled.get();
+        !is_stalled && !barrier.deferred_ids.borrow().contains(&state.id)
+            || may_have_read && !(is_stalled && barrier.trigger == Trigger::Removal)
             || origins.list_writers().iter().any(|&writer| callers.iter().any(|&caller| is_related(caller, writer)))
     }
 

@@ -101,20 +101,20 @@ impl Processes {
         threads
     }
 
-    /// Whether one of those threads can have mapped `file`. `mappings` keeps the inode numbers of each thread's shared
+    /// Whether one of `threads` can have mapped `file`. `mappings` keeps the inode numbers of each thread's shared
     /// mappings, on any file system, or `None` if they are unknown.
     async fn has_mapping(
         &self,
         mount: &MountState,
         reader: &ProcessFileReader,
         file: &OpenFile,
-        caller: ThreadId,
+        threads: Vec<ThreadId>,
         mappings: &mut HashMap<ThreadId, Option<Vec<u64>>>,
     ) -> bool {
         let inode = file.get_known_attributes().inode;
         // The kernel shows the number from its latest reply.
         let numbers = [inode.0, mount.kernel_cache.inode_numbers.narrow_number(inode.0), file.node.id];
-        for thread in self.list_writers(&file.node, caller) {
+        for thread in threads {
             if let Entry::Vacant(entry) = mappings.entry(thread) {
                 let path = format!("/proc/{}/maps", thread.0).into();
                 entry.insert(reader.parse_file(mount.client.get_runtime(), path, parse_shared_inodes).await);
@@ -154,8 +154,9 @@ impl Processes {
         for node in &nodes {
             let Some(awaited_content) = get_content(node) else { continue };
             if self.is_waiting_for(awaited_content, &blocked_contents) {
-                if let Some(file) = node.find_mapping_handle(saved_content) {
-                    is_complete &= !self.has_mapping(&mount, &self.maps_reader, &file, writer, &mut mappings).await;
+                if let Some(file) = node.find_mapping_handle(saved_content).filter(|_| writer != ThreadId::UNKNOWN) {
+                    is_complete &=
+                        !self.has_mapping(&mount, &self.maps_reader, &file, vec![writer], &mut mappings).await;
                 }
                 continue;
             }
@@ -164,7 +165,8 @@ impl Processes {
             self.write_back_waits.borrow_mut().push(Rc::downgrade(&wait));
             drop(node.write_back_lock.write().await);
             let Some(file) = node.find_mapping_handle(saved_content) else { continue };
-            if self.has_mapping(&mount, &self.maps_reader, &file, writer, &mut mappings).await {
+            if self.has_mapping(&mount, &self.maps_reader, &file, self.list_writers(node, writer), &mut mappings).await
+            {
                 node.clone().start_invalidation(0, file.get_size());
                 node.wait_for_invalidation().await;
             }
@@ -253,7 +255,14 @@ impl ProcessModel for Processes {
             let file = mount.file_nodes.list_mappable_nodes().iter().find_map(|node| node.find_handle(is_match));
             let Some(file) = file else { return false };
             // A timeout fails the edit, so this takes the longer one.
-            self.has_mapping(&mount, &self.counters_reader, &file, caller, &mut HashMap::default()).await
+            self.has_mapping(
+                &mount,
+                &self.counters_reader,
+                &file,
+                self.list_writers(&file.node, caller),
+                &mut HashMap::default(),
+            )
+            .await
         })
     }
 

@@ -32,6 +32,7 @@ struct Segment {
     bases: Vec<VersionId>,
 }
 
+#[derive(Serialize, Deserialize)]
 pub(crate) struct Lineage {
     site: SiteId,
     /// Oldest first. The ancestors of earlier versions are unknown.

@@ -115,3 +115,42 @@ fn a_local_unlink_holds_until_the_purge_log_expires() {
         });
     }
 }
+
+#[test]
+fn a_local_unlink_of_a_purged_file_holds_unless_the_writer_belongs_in_a_conflict_copy() {
+    for (is_revived, is_in_copy) in [(false, false), (true, false), (false, true), (true, true)] {
+        run_test(5, async |fixture| {
+            let (process, client) = fixture.create_pausable_client();
+            let (other, remote) = (fixture.create_client(AUSTIN), fixture.create_client(MUNICH));
+            other.write_file(b"f", b"0").await.unwrap();
+            let file = open_path(&client, "f", OpenOptions::WRITE).await;
+            let active = open_path(&other, "f", OpenOptions::WRITE).await;
+            fixture.cluster.wait_for_replication().await;
+            process.pause();
+            if is_revived {
+                remote.remove_file(Inode::ROOT, b"f").await.unwrap();
+                fixture.cluster.wait_for_replication().await;
+            }
+            append_and_sync(&active, "1").await;
+            fixture.cluster.wait_for_replication().await;
+            fixture.cluster.simulation.cut_link(AUSTIN, MUNICH);
+            append_and_sync(&active, "2").await;
+            fixture.sleep(Duration::from_secs(1)).await;
+            remote.write_file(b"f", b"remote").await.unwrap();
+            fixture.cluster.simulation.heal_network();
+            fixture.cluster.wait_for_replication().await;
+            if !is_in_copy {
+                append_and_sync(&active, "3").await;
+            }
+            active.close().await.unwrap();
+            other.remove_file(Inode::ROOT, b"f").await.unwrap();
+            fixture.sleep(HANDLE_LEASE_TIME + Duration::from_secs(20)).await;
+            assert_eq!(other.get_statistics().await.unwrap().tombstone_count, 0);
+            process.resume();
+            append_and_sync(&file, "late").await;
+            let files = fixture.read_converged_files("").await;
+            let has_save = files.iter().any(|(_, content)| content.ends_with(b"late"));
+            assert_eq!(has_save, is_in_copy, "is_revived={is_revived}: {files:?}");
+        });
+    }
+}

@@ -1,25 +1,27 @@
 //! The purged files whose last name this site has removed. A writer whose lease has expired must not bring those back.
 //!
 //! Each purge adds a row to its shard. The key is [`SITE_LOCAL_TAG`], `02` and the timestamp of the purge; the value is a
-//! sorted list of inodes. Files with detached conflict copies are in a second row, whose key ends in [`VERSIONS_SUFFIX`]. It has
-//! the visible version of each, because the saves of a writer on any other can belong in a copy.
+//! sorted list of inodes. Files with detached conflict copies are in a second row, whose key ends in [`COPIES_SUFFIX`],
+//! because the saves of some of their writers belong in a copy.
 
 use std::time::Duration;
 
 use bytes::Bytes;
 use pandofs_crdt::{FileKind, FileRecord, Inode};
-use pandofs_protocol::{Call, CommitOutcome, FileLocation, Reply, Response, Revive, VersionId};
+use pandofs_protocol::{Call, Commit, CommitOutcome, FileLocation, Reply, Response, Revive, VersionId};
 use pandofs_runtime::codec::encode;
 use pandofs_storage::{KeyRange, ScanLimit, Table};
 use pandofs_store::{SITE_LOCAL_TAG, Store, StoreError, Write, WriteBatch};
 use pandofs_transport::{ShardId, SiteId};
+use serde::{Deserialize, Serialize};
 
-use crate::file::File;
+use crate::file::{File, load_partial_record};
+use crate::lineage::Lineage;
 use crate::rows::decode_stored;
 use crate::service::NamespaceService;
 
 const PURGE_LOG_TAG: u8 = 2;
-const VERSIONS_SUFFIX: u8 = 1;
+const COPIES_SUFFIX: u8 = 2;
 const RETENTION_TIME: Duration = Duration::from_secs(30 * 24 * 3600);
 const PAGE_LIMIT: ScanLimit = ScanLimit { row_count: 1024, byte_count: 1 << 18 };
 
@@ -27,9 +29,27 @@ fn encode_key(timestamp: u64) -> Bytes {
     [&[SITE_LOCAL_TAG, PURGE_LOG_TAG][..], &timestamp.to_be_bytes()].concat().into()
 }
 
+/// What [`crate::revival::Handle`] needs to find the copy in which a writer continues.
+#[derive(Serialize, Deserialize)]
+struct FileWithCopies {
+    /// The file and its predecessors.
+    inodes: Vec<Inode>,
+    /// The first version of each copy.
+    copy_versions: Vec<VersionId>,
+    lineage: Lineage,
+}
+
+impl FileWithCopies {
+    /// Whether `commit` is to this file, and belongs in none of its copies.
+    fn is_target(&self, commit: &Commit) -> bool {
+        let is_kept = |&version: &VersionId| version == commit.base || self.lineage.is_descendant(version, commit.base);
+        self.inodes.contains(&commit.inode) && !self.copy_versions.iter().any(is_kept)
+    }
+}
+
 /// The rows of one purge.
 #[derive(Default)]
-pub(super) struct PurgeLogRow(Vec<Inode>, Vec<(Inode, VersionId)>);
+pub(super) struct PurgeLogRow(Vec<Inode>, Vec<FileWithCopies>);
 
 impl PurgeLogRow {
     pub fn add_file(&mut self, inode: Inode, record: FileRecord, site: SiteId, mut table: &Table) {
@@ -38,11 +58,18 @@ impl PurgeLogRow {
         if !location.is_local_unlink || file.record.kind != FileKind::Regular {
             return;
         }
-        if file.record.attributes.ownership.get_detached_copies().is_empty() {
-            self.0.extend(file.record.predecessors.iter().chain([&inode]));
-        } else {
-            self.1.extend(file.record.get_head_version().map(|version| (inode, version.timestamp)));
+        let inodes = file.record.predecessors.iter().copied().chain([inode]);
+        let copies = file.record.attributes.ownership.get_detached_copies();
+        if copies.is_empty() {
+            return self.0.extend(inodes);
         }
+        let Ok(lineage) = Lineage::load(inode, site, &mut table);
+        let find_first_version = |&copy: &Inode| {
+            let Ok(record) = load_partial_record(copy, &mut table);
+            record?.materialized.first().copied()
+        };
+        let copy_versions = copies.iter().filter_map(find_first_version).collect();
+        self.1.push(FileWithCopies { inodes: inodes.collect(), copy_versions, lineage });
     }
 
     pub fn write_row(mut self, store: &Store, writes: &mut WriteBatch) {
@@ -52,7 +79,7 @@ impl PurgeLogRow {
             writes.push(Write::Put { key: create_key(), value: encode(&self.0) });
         }
         if !self.1.is_empty() {
-            let key = [&create_key()[..], &[VERSIONS_SUFFIX]].concat().into();
+            let key = [&create_key()[..], &[COPIES_SUFFIX]].concat().into();
             writes.push(Write::Put { key, value: encode(&self.1) });
         }
     }
@@ -83,9 +110,12 @@ impl NamespaceService {
             let scan_page = || self.state.get_table(shard).scan(&range, PAGE_LIMIT);
             let rows = self.store.reads.read(shard, |_| Ok(scan_page())).await?;
             let Some((last_key, _)) = rows.last() else { return Ok(None) };
-            let has_file = |(key, value): &(Bytes, Bytes)| match key.len() > encode_key(0).len() {
-                true => decode_stored::<Vec<(Inode, VersionId)>>(value).contains(&(inode, commit.base)),
-                false => decode_stored::<Vec<Inode>>(value).binary_search(&inode).is_ok(),
+            let has_file = |(key, value): &(Bytes, Bytes)| match key.get(encode_key(0).len()) {
+                None => decode_stored::<Vec<Inode>>(value).binary_search(&inode).is_ok(),
+                Some(&COPIES_SUFFIX) => {
+                    decode_stored::<Vec<FileWithCopies>>(value).iter().any(|file| file.is_target(commit))
+                }
+                Some(_) => false,
             };
             if rows.iter().any(has_file) {
                 let location = FileLocation {

@@ -13,3 +13,4 @@ Model testers noted these from reading the code, or saw them once. Each still ha
 |---|---|
 | A retirement that stopped in its first phase is not finished by that of another site | In three runs, `status` named it, and naming both sites finished it, as the runbook says |
 | A file that replaced one link of a file that a survivor edited becomes empty | Only if the survivor overwrote the content concurrently, which is documented. Its edit survives |
+| Mounts | Ruled out: a paused mount discards edits, but reports success. 120 files had unsaved edits (new, truncated, appended, overwritten, mapped, locked) in a pause of 12 s and one of 18 s, while a second mount read, appended, truncated or locked them. The mount logged 12 and 17 discards, and each `fsync` and `close` of as many files gave `EIO` |

@@ -60,18 +60,25 @@ impl HeldClaim {
         Self { client: client.clone(), state: Weak::new(), request, session, confirmed_locks: Cell::new(None) }
     }
 
-    /// The locks of the file, unless one covers only a range or is older than the claim's last confirmation. Such a lock can guard
-    /// a mapping for its whole lifetime. Any other has refreshed the pages, and its release saves them.
-    fn list_ordering_locks(&self) -> Option<Vec<FileLock>> {
+    /// The locks of the file, unless they are older than the claim's last confirmation. Such a lock can guard a mapping for its
+    /// whole lifetime. A newer one on the whole file has refreshed the pages, and its release saves them.
+    fn list_new_locks(&self) -> Option<Vec<FileLock>> {
         let locks = self.state.upgrade()?.get_locks();
         let is_new = locks.get_registration().is_none_or(|current| Some(current) != self.confirmed_locks.get());
-        Some(locks.list_held_locks())
-            .filter(|held| is_new && held.iter().all(|lock| lock.range == LockRange::WHOLE_FILE))
+        is_new.then(|| locks.list_held_locks())
+    }
+
+    /// Whether a lock can guard a mapping for its whole lifetime: an old one, or one on a range unless another is on the whole file.
+    fn has_lifetime_lock(&self) -> bool {
+        let has_only_ranges =
+            |locks: Vec<FileLock>| !locks.is_empty() && locks.iter().all(|lock| lock.range != LockRange::WHOLE_FILE);
+        self.list_new_locks().is_none_or(has_only_ranges)
     }
 
     /// Whether the stores to a mapping need no claim.
     fn is_replaced_by_lock(&self) -> bool {
-        self.list_ordering_locks().is_some_and(|locks| locks.iter().any(|lock| lock.is_exclusive))
+        let orders_stores = |lock: &FileLock| lock.is_exclusive && lock.range == LockRange::WHOLE_FILE;
+        self.list_new_locks().is_some_and(|locks| locks.iter().any(orders_stores))
     }
 
     fn get_shard(&self) -> ShardId {
@@ -91,7 +98,7 @@ impl HeldClaim {
 
     async fn restore_claim(self: Rc<Self>) {
         // A lock that is taken after the loss refreshes the pages.
-        let is_locked = self.session.get().is_some() && self.list_ordering_locks().is_none();
+        let is_locked = self.session.get().is_some() && self.has_lifetime_lock();
         match self.client.send_claim(self.request.get(), ClaimAction::Restore).await {
             Ok(session) => self.session.set(session),
             Err(error) if error.is_not_found() => self.session.set(None),

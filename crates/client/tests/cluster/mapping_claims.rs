@@ -152,3 +152,26 @@ fn a_lock_after_the_loss_of_a_claim_does_not_fence_a_saved_mapping() {
         file.write_at(0, b"N").await.and(file.close().await).unwrap();
     });
 }
+
+#[test]
+fn a_new_exclusive_lock_on_the_whole_file_replaces_a_lost_claim_beside_a_range_lock() {
+    for has_whole_file_lock in [true, false] {
+        run_test(6, async |fixture| {
+            let (process, client) = fixture.create_pausable_client();
+            client.write_file(b"f", b"old").await.unwrap();
+            let file = claim_file(&client).await.unwrap();
+            process.pause();
+            fixture.sleep(2 * LOCK_LEASE).await;
+            let _successor = claim_file(&fixture.create_client(AUSTIN)).await.unwrap();
+            process.resume();
+            fixture.sleep(LOCK_LEASE).await;
+            if has_whole_file_lock {
+                file.try_lock(crate::revival::LOCK).await.unwrap();
+            }
+            let range = LockRange { start: 0, end: 1 };
+            file.try_lock(FileLock { owner: LockOwner::Fcntl(1), range, ..crate::revival::LOCK }).await.unwrap();
+            let result = file.write_back_pages(0, b"new".into()).await.and(file.sync().await);
+            assert_eq!(result.is_ok(), has_whole_file_lock, "{result:?}");
+        });
+    }
+}

@@ -65,6 +65,7 @@ pub(crate) fn describe_commit(state: &FileState, manifest: &Manifest, mark: Edit
             epochs: state.editor.get_flushed_epochs(),
         },
         rebase_on_remote: false,
+        keeps_base: state.keeps_base.get(),
         opened_at: state.opened_at,
         lock_holder: state.get_locks().get_registration(),
         stale_count: state.stale_count.get(),

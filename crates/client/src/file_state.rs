@@ -49,6 +49,8 @@ pub(crate) struct FileState {
     committed_number: Cell<u64>,
     /// See [`pandofs_protocol::Commit::stale_count`].
     pub stale_count: Cell<u32>,
+    /// See [`pandofs_protocol::Commit::keeps_base`]. It lasts until the next successful commit.
+    pub keeps_base: Cell<bool>,
     /// Set while a change of both times waits for the commit of the edits.
     pub pending_atime: Cell<Option<TimeUpdate>>,
     pub origins: EditOrigins,
@@ -123,6 +125,7 @@ impl FileState {
             last_edit: Cell::default(),
             committed_number: Cell::new(0),
             stale_count: Cell::new(0),
+            keeps_base: Cell::new(false),
             pending_atime: Cell::new(None),
             origins: EditOrigins::default(),
             earlier_stores: EarlierStores::default(),
@@ -358,6 +361,7 @@ impl FileState {
         self.has_edits_in_base.set(false);
         self.committed_number.set(mark.number);
         self.stale_count.set(0);
+        self.keeps_base.set(false);
         self.origins.mark_saved(last_number);
         if !self.is_dirty() {
             self.table.remove_dirty_state(self);

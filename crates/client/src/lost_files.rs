@@ -244,6 +244,7 @@ impl Client {
             base,
             content,
             rebase_on_remote: true,
+            keeps_base: false,
             opened_at: u64::MAX,
             lock_holder: None,
             stale_count: 0,

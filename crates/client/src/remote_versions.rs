@@ -246,7 +246,7 @@ impl File {
         let mut unresolved = state.version_lock.lock().await;
         caller.send_commit(state, &mut unresolved).await?;
         match writer.get_view() {
-            View::Unread if offset < self.get_size() => state.detach_base(),
+            View::Unread if offset < self.get_size() => state.keeps_base.set(true),
             View::Current | View::Unread => return Ok(()),
             View::Former(base) => {
                 let (current, Attributes { inode, size, allocated_bytes, mtime, version, .. }) =

@@ -252,6 +252,8 @@ pub struct Commit {
     /// Whether the commit is stale if a version from another site has superseded `base`. If not, it becomes a
     /// concurrent version. It is always stale if a write at this site has replaced `base`.
     pub rebase_on_remote: bool,
+    /// Whether `base` stays as a concurrent version. The other writers of the site still continue from the new one.
+    pub keeps_base: bool,
     /// The client's highest timestamp after it opened the file. The call follows only the revivals since then.
     pub opened_at: u64,
     /// If set, the commit fails with [`Error::LocksLost`](crate::Error::LocksLost) unless this holder still has locks.

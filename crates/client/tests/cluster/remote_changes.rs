@@ -4,6 +4,7 @@ use bytes::Bytes;
 use pandofs_client::{Inode, OpenOptions};
 
 use crate::fixture::{AUSTIN, MUNICH, generate_content, open_path, read_whole_file, rename_path, run_test};
+use crate::revival::{LOCK, append_and_sync};
 
 fn sort_contents(files: Vec<(String, Bytes)>) -> Vec<Bytes> {
     let mut contents: Vec<_> = files.into_iter().map(|(_, content)| content).collect();
@@ -139,4 +140,29 @@ fn a_revived_file_keeps_its_extended_attributes() {
         assert_ne!(revived, inode);
         assert_eq!(writer.get_xattr(revived, b"user.tag").await.unwrap(), "signed");
     });
+}
+
+#[test]
+fn the_writers_of_a_site_stay_on_one_version_when_a_lock_holder_keeps_an_unread_one() {
+    for (is_append_first, kept_content) in [(false, "munich"), (true, "munich+")] {
+        run_test(7, async |fixture| {
+            let client = fixture.create_client(AUSTIN);
+            client.write_file(b"f", b"old").await.unwrap();
+            let editor = open_path(&client, "f", OpenOptions::READ_WRITE).await;
+            read_whole_file(&editor).await;
+            fixture.cluster.wait_for_replication().await;
+            fixture.create_client(MUNICH).write_file(b"f", b"munich").await.unwrap();
+            fixture.cluster.wait_for_replication().await;
+            let appender = open_path(&fixture.create_client(AUSTIN), "f", OpenOptions::WRITE).await;
+            editor.try_lock(LOCK).await.unwrap();
+            editor.write_at(0, b"E").await.unwrap();
+            appender.append(b"+").await.unwrap();
+            for file in if is_append_first { [&appender, &editor] } else { [&editor, &appender] } {
+                file.sync().await.unwrap();
+            }
+            append_and_sync(&appender, "a").await;
+            append_and_sync(&editor, "e").await;
+            assert_eq!(sort_contents(fixture.read_converged_files("").await), ["Eunich+ae", kept_content]);
+        });
+    }
 }

@@ -10,10 +10,10 @@ use pandofs_crdt::{
 use pandofs_protocol::limits::MAX_SYMLINK_BYTES;
 use pandofs_protocol::{
     AccessMask, Attributes, Capability, Commit, CommitOutcome, Create, Error, NameHash, NewContent, NewFile, OpenFile,
-    TimeUpdate, Truncation, is_directory_inode,
+    TimeUpdate, Truncation, VersionId, is_directory_inode,
 };
 use pandofs_store::Write;
-use pandofs_transport::ShardId;
+use pandofs_transport::{ShardId, SiteId};
 
 use super::attributes::{append_file_change, append_file_update, take_file};
 use super::{CallResult, Mutation};
@@ -22,6 +22,9 @@ use crate::lineage::Lineage;
 use crate::permissions::{User, resolve_time};
 use crate::revival::Handle;
 use crate::truncation::TruncationMark;
+
+/// No site has this origin.
+const NO_VERSION: VersionId = VersionId { time: 0, origin: SiteId(u16::MAX), sequence: 0 };
 
 /// A commit that can take effect.
 pub(super) struct CheckedCommit {
@@ -254,7 +257,8 @@ impl Mutation<'_, '_> {
             }
             (_, None) => {}
         }
-        let base = Some(commit.base).filter(|base| *base != file.get_version().timestamp);
+        let replaced = if commit.keeps_base { NO_VERSION } else { commit.base };
+        let base = Some(replaced).filter(|base| *base != file.get_version().timestamp);
         let epoch = if base.is_none() { commit.content.epochs.added } else { commit.content.epochs.all };
         self.check_chunk_epochs(self.state.shards.get_home_shard(inode), &commit.content, epoch)?;
         let copy_inode = self.allocate_inode(self.state.shards.get_home_shard(inode), false)?;

@@ -217,6 +217,7 @@ impl Session {
                 base,
                 content: create_content(text),
                 rebase_on_remote,
+                keeps_base: false,
                 opened_at: u64::MAX,
                 lock_holder: None,
                 stale_count: 0,

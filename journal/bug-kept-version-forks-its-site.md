@@ -1,0 +1,10 @@
+# A lock holder's conflict copy separated the writers of its site
+
+Found by a model tester, as a lead.
+
+- **Symptom.** A lock holder overwrote a remote version that it had not read, so that stayed as a conflict copy. A handle on another mount of
+  the site then extended the copy, and the two writers missed each other's saves for good. No byte was lost.
+- **Cause.** The commit kept the remote version by naming a base that does not exist. So the lineage did not lead from that version to the new one.
+- **Fix.** The commit names its real base, with the flag `keeps_base`. It is ordered, rebased and checked against truncations like any other.
+- **Cost.** One byte in each commit call.
+- **Test.** `the_writers_of_a_site_stay_on_one_version_when_a_lock_holder_keeps_an_unread_one`.

@@ -7,4 +7,4 @@ Found by a model tester, as a lead.
 - **Cause.** The commit kept the remote version by naming a base that does not exist. So the lineage did not lead from that version to the new one.
 - **Fix.** The commit names its real base, with the flag `keeps_base`. It is ordered, rebased and checked against truncations like any other.
 - **Cost.** One byte in each commit call.
-- **Test.** `the_writers_of_a_site_stay_on_one_version_when_a_lock_holder_keeps_an_unread_one`.
+- **Test.** `first_lock_holder_forks_its_site.py`, `the_writers_of_a_site_stay_on_one_version_when_a_lock_holder_keeps_an_unread_one`.

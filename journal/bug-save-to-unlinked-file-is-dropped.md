@@ -12,7 +12,7 @@ Found by model testers, as two leads.
   `repeated_reads_need_no_node`, and did not cover the rename.
 - **Failed second.** A file that was unlinked within 0.1 s of its creation, had never had content, and that no other client leased, was not
   committed. Each form of this exception lost saves (`rescued_empty_file_misses_saves.py`, `renamed_empty_file_misses_saves.py`,
-  `rescued_scratch_file_misses_saves.py`). No local test is exact: a peer can see any creation before its unlink. So it is removed.
+  `rescued_scratch_file_misses_saves.py`, `truncated_file_misses_saves_after_unlink.py`). No local test is exact: a peer can see any creation before its unlink. So it is removed.
 - **Full disks.** Its first removal was undone: while a peer was cut off, the tombstones of closed `tmpfile` files filled the disks, with no
   name left to truncate (`scratch_files_fill_cut_off_site.py`). Now the save of an unlinked file is refused while the disks are nearly full.
 - **Cost.** An unlinked file costs as much as a named one: it is committed and replicated, counts as lag, and its `close` can fail. Each

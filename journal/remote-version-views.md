@@ -4,12 +4,12 @@ The handles of a file on one mount share a page cache. A lock or a reader must s
 it still relies on the old one. Three rules for who may move whom each failed: at the time of the lock, an idle SQLite connection and an
 editor look alike, because both have read without a lock. They differ only in their next call, so the decision now waits for that.
 
-**Invariant.** An edit removes bytes of a remote version only if its handle has read that, uses the file only under locks, or
-follows another writer of its site. It goes to the former version only if its process can know nothing of the move, and no other handle relies on the new one.
+**Invariant.** An edit removes bytes of a remote version only if its handle has not used the file without a lock since it was opened or last
+read under one, or has read that version. It goes to the former version only if its process can know nothing of the move, and no other handle relies on the new one.
 
 | The handle, since the move | Its edit |
 |---|---|
-| Has read under a lock, or has not used the file without one before. Or it reads or locks after [a writer of its site](bug-moved-writer-forks-its-site.md) | Replaces the new version |
+| Has read under a lock, or has not used the file without one since its last such read | Replaces the new version |
 | Holds a lock, has appended, read or stored to a mapping, or its process has called `stat` | Goes to the new version, as on a local disk. If it removes bytes of that, it stays as a conflict copy |
 | None of these | Returns the file to the handle's former base, as if nothing had moved |
 

@@ -44,7 +44,7 @@ pub(crate) struct Writer {
     pub is_append_only: Cell<bool>,
     /// It held no lock at its last edit. Its output can be unfinished, so no other handle moves the state.
     is_edit_unlocked: Cell<bool>,
-    /// It held no lock at its last read or edit before the move.
+    /// It has read or edited without a lock since its last read under one, so it may rely on bytes from before a move.
     is_access_unlocked: Cell<bool>,
     view: RefCell<View>,
     /// The size of the base after the last move. Further bytes are from this site.
@@ -125,12 +125,21 @@ impl File {
         self.state.writers.borrow().iter().filter_map(Weak::upgrade).any(|writer| !writer.is_current())
     }
 
+    /// Whether a [`Self::record_read`] would end the reliance of this handle on what it has read without a lock.
+    pub fn awaits_locked_read(&self) -> bool {
+        self.writer.as_ref().is_some_and(|writer| writer.is_access_unlocked.get())
+            && self.is_locked_by(self.get_caller().thread)
+    }
+
     /// Call when the application reads through this handle, also from a cache.
     pub fn record_read(&self) {
         let (thread, locks) = (self.get_caller().thread, self.state.get_locks());
+        if self.awaits_locked_read() {
+            self.writer.iter().for_each(|writer| writer.is_access_unlocked.set(false));
+        }
         for writer in self.state.writers.borrow().iter().filter_map(Weak::upgrade).filter(|each| !each.is_current()) {
             let has_read = match writer.handle_id == self.id {
-                true => !self.may_rely_on_former_bytes(&writer) || self.is_locked_by(thread),
+                true => !writer.is_access_unlocked.get(),
                 false => locks.has_process_lock(writer.handle_id, |pid| self.is_same_process(ThreadId(pid), thread)),
             };
             if has_read {
@@ -160,17 +169,10 @@ impl File {
                 self.state.set_site_update(true);
             }
         }
-        if writer.is_current() {
-            writer.is_access_unlocked.set(is_unlocked && !self.is_locked_by(self.get_caller().thread));
+        if is_unlocked && !self.is_locked_by(self.get_caller().thread) {
+            writer.is_access_unlocked.set(true);
         }
         writer.record_size_read();
-    }
-
-    /// Whether `writer` has used the file without a lock before the move, and no writer of this site has taken over the base.
-    /// A version beside that writer's would separate the two for good.
-    fn may_rely_on_former_bytes(&self, writer: &Writer) -> bool {
-        let is_site_version = self.state.get_base_version().origin == self.client.get_site();
-        writer.is_access_unlocked.get() && !(is_site_version && writer.has_site_update.get())
     }
 
     fn is_same_process(&self, first: ThreadId, second: ThreadId) -> bool {
@@ -200,11 +202,10 @@ impl File {
         self.find_former_base(u64::MAX, self.get_caller().thread).is_some_and(|base| size <= base.file.attributes.size)
     }
 
-    /// Call before a write-back. Its pages have the bytes of the base, so it cannot return to a former one. The kernel does not
-    /// tell whose stores they are, so it never starts a version beside one of this site.
+    /// Call before a write-back. Its pages have the bytes of the base, so it cannot return to a former one.
     pub(crate) async fn keep_mapped_version(&self) -> Result<(), Error> {
         let Some(writer) = self.writer.as_ref().filter(|writer| !writer.is_current()) else { return Ok(()) };
-        if writer.is_access_unlocked.get() && self.state.get_base_version().origin != self.client.get_site() {
+        if writer.is_access_unlocked.get() {
             writer.record_size_read();
             self.keep_unread_version(0).await?;
         }
@@ -225,7 +226,7 @@ impl File {
     async fn apply_view(&self, caller: &Client, writer: &Rc<Writer>, offset: u64) -> Result<(), Error> {
         let state = &self.state;
         state.check_not_fenced()?;
-        if self.is_locked_by(caller.thread) && !self.may_rely_on_former_bytes(writer) {
+        if self.is_locked_by(caller.thread) && !writer.is_access_unlocked.get() {
             writer.view.take();
             return Ok(());
         }
@@ -249,11 +250,11 @@ impl File {
             View::Unread if offset < self.get_size() => state.keeps_base.set(true),
             View::Current | View::Unread => return Ok(()),
             View::Former(base) => {
-                let (current, Attributes { inode, size, allocated_bytes, mtime, version, .. }) =
+                let (current, Attributes { size, allocated_bytes, mtime, version, .. }) =
                     (state.get_attributes(), base.file.attributes);
                 let attributes = Attributes { size, allocated_bytes, mtime, version, ..current };
                 let file = OpenFile { attributes, ..base.file.clone() };
-                if inode != current.inode || !caller.move_state(state, file, Mover::Editor(writer)).await? {
+                if !caller.move_state(state, file, Mover::Editor(writer)).await? {
                     return Err(Error::OtherVersionInUse);
                 }
             }

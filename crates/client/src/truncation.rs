@@ -56,12 +56,13 @@ impl File {
 
     /// Raises the size to at least `size`. It never removes bytes, whatever other clients save meanwhile.
     pub async fn extend_size(&self, size: u64) -> Result<(), Error> {
-        if size <= self.get_size() && self.has_former_size(size) {
+        let has_former_size = self.has_former_size(size);
+        if has_former_size && size <= self.get_size() {
             return Ok(());
         }
         let _view_guard = self.keep_unread_version(u64::MAX).await?;
-        // An edit without effect would still create a version.
-        if size <= self.fetch_size().await? {
+        // An edit without effect would still create a version. A former base needs one, because its readers see it again.
+        if size <= self.fetch_size().await? && !has_former_size {
             return Ok(());
         }
         self.raise_size(size).await

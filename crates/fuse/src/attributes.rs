@@ -34,8 +34,9 @@ impl Context {
             handle.and_then(|handle| self.mount.files.get(handle).ok()).filter(|file| file.node.id == node.0)
         {
             // `lseek` sends the same request as a cached `read`.
-            if file.has_unread_version()
-                && SystemCall::read(&self.mount, self.thread_id).await.is_some_and(|call| call.is_read())
+            let is_unread = file.has_unread_version();
+            if (is_unread || self.use_file(&file).awaits_locked_read())
+                && SystemCall::read(&self.mount, self.thread_id).await.map_or(!is_unread, |call| call.is_read())
             {
                 self.use_file(&file).record_read();
             }

@@ -612,6 +612,7 @@ fn content_from_another_directory_returns_only_to_its_owner() {
         let cases = [
             ("mv d old; mkdir d/sub; write d/sub/f", "d/sub/f", 0o600),
             ("write d/sub/f; mv d/sub/f g", "g", 0o600),
+            ("write d/sub/f; chmod d/sub/f 600; mv d/sub/f g; chmod g 644", "g", 0o600),
             ("write d/sub/f; mv d/sub public", "public/f", 0o600),
             ("write d/sub/f; mv d/sub/f d/sub/g; mv d e", "e/sub/g", 0o644),
             ("mv d/sub/f d/sub/g; write d/sub/f", "d/sub/f", 0o644),

@@ -116,9 +116,14 @@ impl NamespaceService {
                     && (user.check_access(version.ownership, FileKind::Regular, AccessMask::READ).is_err()
                         || !user.is_root_trusted && !has_access(inode, AccessMask::EXECUTE).await?)
                 {
-                    // To this user it is a change of access, which also concerns the earlier content of the file.
+                    // The change of access, and a move, also concern the earlier content of the file.
                     if inodes.contains(&displacement.inode) {
-                        displacements.push((origin, Displacement { location: None, version: None, ..displacement }));
+                        let change = Displacement { location: None, version: None, ..displacement };
+                        let location = displacement.location.map(|each| Location::new(each.parent, "/"));
+                        displacements.extend(
+                            location.map(|each| (origin, Displacement { location: Some(each), ..change.clone() })),
+                        );
+                        displacements.push((origin, change));
                     }
                     continue;
                 }

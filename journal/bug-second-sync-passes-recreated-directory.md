@@ -23,6 +23,10 @@ Rejected on paper: a position for every call. `overlapping_syncs_fill_link` woul
 **Cost.** From the fifth overlapping call on, temporary files that outrun the link make calls slower without a bound (126 s for the sixth to tenth of ten, measured with five positions). A call
 fails if a full origin has freed a version that it needs. The gossip carries up to four positions for each site.
 
+**Regressions.** A tester found two. A full site never gave up a version that was truncated before the `sync`; it now does after 30 s
+(`sync_to_a_full_site_ends_without_a_version_that_was_truncated_before_it`). With one call a second beside temporary files, the lag reached 198 s in 300 s, where it had stayed
+under 75 s. That remains (`periodic_syncs_beside_temporary_files`, an expected failure): skipping the files of those calls is the guess that lost data.
+
 **Limit.** A caller that does not reach its site for over 36 s has only the guarantee of the lag.
 
 **Tests.** `a_later_sync_keeps_its_version_whatever_shard_or_directory_has_the_rewrite`, `overlapping_syncs_end_beside_temporary_files_and_renames_that_outrun_the_link`;

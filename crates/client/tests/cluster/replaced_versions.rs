@@ -341,6 +341,19 @@ fn a_full_site_frees_a_deleted_file_only_if_that_makes_room() {
     }
 }
 
+#[test]
+fn sync_to_a_full_site_ends_without_a_version_that_was_truncated_before_it() {
+    run_test(26, async |fixture| {
+        let austin = fixture.create_client(AUSTIN);
+        fixture.set_capacity(MUNICH, 6 << 20);
+        for byte_count in [FILE_BYTES, 100_000] {
+            austin.write_file(b"f", &fixture.generate_bytes(byte_count)).await.unwrap();
+        }
+        fixture.cluster.simulation.sleep(SAVE_INTERVAL).await;
+        fixture.sync_austin().await;
+    });
+}
+
 /// Runs `test` once munich has merged the racing `writes` to `f`, each a site and a length. Equal lengths have equal contents.
 fn run_test_after_race(writes: &[(SiteId, usize)], test: impl AsyncFnOnce(Fixture, Vec<u8>)) {
     run_test_with_sites(7, &["austin", "munich", "sydney"], Default::default(), async |fixture| {

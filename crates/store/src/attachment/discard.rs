@@ -22,7 +22,7 @@ enum FetchReason {
     Rewrite,
     /// A waiting `sync` needs it.
     Sync,
-    /// Its lifetime contains a barrier, its rewrite outlasts the retention time, or the scan has yet to find its replacement.
+    /// Its lifetime contains an exempt position, its rewrite outlasts the retention time, or the scan has yet to find its replacement.
     Barrier,
 }
 
@@ -106,7 +106,7 @@ impl Fetcher {
             let has_substitute = !queue.lifetimes.is_removed((id, start))
                 && item.byte_count <= needed_bytes.saturating_mul(MAX_SHRINK_FACTOR);
             let gap = start..if has_substitute { start } else { end.unwrap_or(gap_end) };
-            let is_awaited = gaps.has_awaited_position(start..replaced_by.max(gap.end));
+            let is_awaited = gaps.has_awaited_position(start..replaced_by);
             let is_pinned = end.is_none() && gaps.has_sync_start(0..replaced_by);
             let reason = if self.get_final_cut().is_some() {
                 None
@@ -119,8 +119,10 @@ impl Fetcher {
             } else if is_replaced_by_origin && (is_awaited || is_pinned) {
                 Some(FetchReason::Sync)
             } else {
-                (gaps.has_barrier(&gap) || is_expired && is_rewritten || is_replaced_by_origin && end.is_none())
-                    .then_some(FetchReason::Barrier)
+                (gaps.has_exempt_position(gap.clone())
+                    || is_expired && is_rewritten
+                    || is_replaced_by_origin && end.is_none())
+                .then_some(FetchReason::Barrier)
             };
             match reason {
                 Some(reason) => discarded

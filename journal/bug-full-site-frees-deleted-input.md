@@ -6,8 +6,8 @@ Found by a model tester, as the rest of F73.
 
 **Cause.** After 30 s, a full site kept only the earlier content of the names that can be incomplete, even if it stayed full without the rest.
 
-**Fix.** It frees the rest only if that can make room for all data that it lacks. It compares an upper bound of the former with a lower bound of the latter, so a site
-whose live files fit always gets the room.
+**Fix.** It frees the rest only if that can make room for all data that it lacks. It compares an upper bound of the former with a lower bound of the latter. A site
+whose live files fit could [still stay full](bug-full-site-keeps-superseded-versions.md).
 
 **Cost.** A round of a full site probes the chunks of its incomplete files. Deletions at other sites free nothing at a site whose live files do not fit.
 

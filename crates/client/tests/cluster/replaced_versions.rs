@@ -354,6 +354,76 @@ fn sync_to_a_full_site_ends_without_a_version_that_was_truncated_before_it() {
     });
 }
 
+#[test]
+fn a_full_site_frees_a_deleted_file_and_superseded_versions_beside_rewrites() {
+    let methods = [SaveMethod::Rename, SaveMethod::Unlink, SaveMethod::Truncate].map(Some);
+    // Without a method, the directory is created again. On the slow link, most transfers are abandoned.
+    for (method, link_mbit) in [(methods[0], Some(2)), (methods[1], None), (methods[2], None), (None, None)] {
+        run_test(27, async |fixture| {
+            let (cluster, austin) = (&fixture.cluster, fixture.create_client(AUSTIN));
+            fixture.set_capacity(MUNICH, 16 << 20);
+            for name in [&b"deleted"[..], b"f"] {
+                austin.write_file(name, &fixture.generate_bytes(2 * MIB)).await.unwrap();
+            }
+            cluster.wait_for_replication().await;
+            cluster.simulation.set_wan_bandwidth(link_mbit);
+            let mut directory = None;
+            for index in 0..60 {
+                let content = fixture.generate_bytes(3 * MIB);
+                if let Some(method) = method {
+                    method.save_file(&austin, &content).await;
+                } else {
+                    if let Some(directory) = directory {
+                        austin.remove_file(directory, b"f").await.unwrap();
+                        austin.remove_directory(Inode::ROOT, b"out").await.unwrap();
+                    }
+                    directory = Some(austin.create_directories(b"out", 0o755).await.unwrap());
+                    austin.write_file(b"out/f", &content).await.unwrap();
+                }
+                if index == 5 {
+                    austin.remove_file(Inode::ROOT, b"deleted").await.unwrap();
+                }
+                cluster.simulation.sleep(SAVE_INTERVAL).await;
+            }
+            fixture.sync_austin().await;
+            let live_mib = if method.is_some() { 3 } else { 5 };
+            fixture.measure_collected_mib(MUNICH).await;
+            assert_eq!(fixture.measure_collected_mib(MUNICH).await, [live_mib; 3], "{method:?}");
+        });
+    }
+}
+
+#[test]
+fn a_full_site_keeps_the_newest_whole_version_beside_the_fragments_of_a_rewrite() {
+    for method in [SaveMethod::Unlink, SaveMethod::Truncate] {
+        run_test(28, async |fixture| {
+            let (cluster, austin) = (&fixture.cluster, fixture.create_client(AUSTIN));
+            let contents = [2 * MIB; 3].map(|byte_count| fixture.generate_bytes(byte_count));
+            fixture.set_capacity(MUNICH, 9 << 20);
+            for content in &contents {
+                austin.write_file(b"f", content).await.unwrap();
+                cluster.wait_for_replication().await;
+            }
+            method.save_file(&austin, b"").await;
+            let file = open_path(&austin, "f", OpenOptions::WRITE).await;
+            for (offset, byte_count) in [(0, 100_000), (100_000, 10_000), (110_000, 10_000), (120_000, 5 * MIB)] {
+                file.write_at(offset, &fixture.generate_bytes(byte_count)).await.unwrap();
+                file.sync().await.unwrap();
+                if offset == 110_000 {
+                    cluster.wait_for_replication().await;
+                }
+                cluster.simulation.sleep(Duration::from_secs(1)).await;
+            }
+            cluster.simulation.drop_wan_file_data();
+            fixture.create_client(MUNICH).write_file(b"other", &fixture.generate_bytes(4 * MIB)).await.unwrap_err();
+            cluster.simulation.sleep(TIMEOUT).await;
+            assert!(fixture.measure_collected_mib(MUNICH).await.iter().all(|&mib| mib < 6));
+            fixture.destroy_austin().await;
+            assert!(fixture.create_client(MUNICH).read_file(b"f").await.unwrap() == contents[2], "{method:?}");
+        });
+    }
+}
+
 /// Runs `test` once munich has merged the racing `writes` to `f`, each a site and a length. Equal lengths have equal contents.
 fn run_test_after_race(writes: &[(SiteId, usize)], test: impl AsyncFnOnce(Fixture, Vec<u8>)) {
     run_test_with_sites(7, &["austin", "munich", "sydney"], Default::default(), async |fixture| {

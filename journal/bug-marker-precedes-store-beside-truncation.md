@@ -11,5 +11,5 @@ Found by a model tester.
   and the stores cannot be. A truncation can now precede the unsaved write of an unrelated process that has mapped the truncated file.
 - **Regression.** A model tester found that a truncation then preceded a write that its process had read, although the writer had mapped nothing. Only the writer's own
   mapping now defers its file, and a read counts as evidence for a truncation too. `tests/cases/truncation_precedes_write_that_it_read.py` shows it.
-- **Cost.** The changes of a process that has mapped a file wait for a running truncation of it.
+- **Cost.** The changes of a process that has mapped a file wait for a running truncation of it, for up to 60 s.
 - **Test.** `tests/cases/marker_precedes_store_beside_truncation.py`. A first version truncated in a loop and passed without the fix, because the next truncation saved the stores at once.

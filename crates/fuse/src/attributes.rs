@@ -53,9 +53,9 @@ impl Context {
         request: SetAttr,
         handle: Option<FileHandle>,
     ) -> Result<TimedAttributes, Failure> {
+        let _truncation = request.size.map(|_| self.mount.file_nodes.start_truncation(node.0, self.thread_id));
         let inode = self.resolve_open_node(node).await?;
         let (file, is_truncation) = (self.mount.file_nodes.find_handle(node.0), request.size.is_some());
-        let _guard = file.as_ref().filter(|_| is_truncation).map(|file| file.node.start_truncation(self.thread_id));
         // The kernel sends an empty request for `chown(-1, -1)`, and before a write to a file with set-id bits, which any
         // writer may make. The commit of that write clears the bits.
         let may_precede_write = !is_truncation

@@ -36,6 +36,20 @@ pub(crate) struct FileNodes {
     alias_count: Cell<u64>,
     /// The last size that was sent for a node.
     sent_sizes: Box<[Cell<(NodeId, u64)>]>,
+    /// The node and the thread of each running truncation. The kernel holds back the write-back of that node, which can be opened meanwhile.
+    truncations: RefCell<Vec<(NodeId, u32)>>,
+}
+
+/// Marks a node as being truncated until it is dropped. That of a killed process can overlap the next one.
+pub(crate) struct RunningTruncation<'a>(&'a FileNodes, (NodeId, u32));
+
+impl Drop for RunningTruncation<'_> {
+    fn drop(&mut self) {
+        let mut truncations = self.0.truncations.borrow_mut();
+        if let Some(index) = truncations.iter().position(|truncation| *truncation == self.1) {
+            truncations.swap_remove(index);
+        }
+    }
 }
 
 impl Default for FileNodes {
@@ -47,6 +61,7 @@ impl Default for FileNodes {
             alias_ids: RefCell::default(),
             alias_count: Cell::new(0),
             sent_sizes: vec![Cell::default(); SIZE_SLOT_COUNT].into(),
+            truncations: RefCell::default(),
         }
     }
 }
@@ -137,6 +152,15 @@ impl FileNodes {
             alias_ids.insert(inode, ids);
         }
         Some(count)
+    }
+
+    pub fn start_truncation(&self, id: NodeId, thread_id: u32) -> RunningTruncation<'_> {
+        self.truncations.borrow_mut().push((id, thread_id));
+        RunningTruncation(self, (id, thread_id))
+    }
+
+    pub fn has_truncation(&self, id: NodeId, is_match: impl Fn(u32) -> bool) -> bool {
+        self.truncations.borrow().iter().any(|&(node, thread_id)| node == id && is_match(thread_id))
     }
 
     pub fn record_size(&self, id: NodeId, size: u64) {

@@ -84,20 +84,8 @@ pub(crate) struct OpenNode {
     has_outdated_ownership: Cell<bool>,
     /// Counts the write-backs, and the releases of mappable handles.
     pub write_back_count: Cell<u64>,
-    /// The kernel holds back the write-back of a file while it waits for its truncation.
-    /// This is the thread of the running one.
-    pub truncating_thread: Cell<Option<u32>>,
     /// The offset, the error and the end of the last read of a single page of this version that has failed.
     pub failed_page: Cell<Option<(u64, Error, Duration)>>,
-}
-
-/// Marks a node as being truncated until it is dropped. The kernel's lock of the file allows one at a time.
-pub(crate) struct RunningTruncation<'a>(&'a OpenNode);
-
-impl Drop for RunningTruncation<'_> {
-    fn drop(&mut self) {
-        self.0.truncating_thread.set(None);
-    }
 }
 
 impl OpenNode {
@@ -124,7 +112,6 @@ impl OpenNode {
             stalled_reads: StalledReads::default(),
             has_outdated_ownership: Cell::new(false),
             write_back_count: Cell::new(0),
-            truncating_thread: Cell::new(None),
             failed_page: Cell::new(None),
         })
     }
@@ -203,11 +190,6 @@ impl OpenNode {
         self.max_size.update(|max_size| max_size.max(size));
     }
 
-    pub fn start_truncation(&self, thread_id: u32) -> RunningTruncation<'_> {
-        self.truncating_thread.set(Some(thread_id));
-        RunningTruncation(self)
-    }
-
     /// Call before the reply to a truncation. The kernel then sets its size, and waits for the pages past it.
     pub fn record_truncation(self: &Rc<Self>, size: u64) {
         self.reset_size(size);
@@ -245,7 +227,7 @@ impl OpenNode {
         let (size, max_size) = (self.find_handle(|_| true).map(|file| file.get_size()), self.max_size.get());
         let is_outdated = self.has_outdated_ownership.take() || size.is_some_and(|size| size < max_size);
         // The reply to a running truncation has the size.
-        if let Some(size) = size.filter(|_| is_outdated && self.truncating_thread.get().is_none()) {
+        if let Some(size) = size.filter(|_| is_outdated && !self.mount.file_nodes.has_truncation(self.id, |_| true)) {
             self.reset_size(size);
             self.excess_sizes.wait_for_last_write(self.mount.client.get_runtime()).await;
             if !self.mount.send_size(self).await {

@@ -24,6 +24,8 @@ const MAX_LINEAGE_LENGTH: usize = 256;
 const RECORD_GENERATION_SIZE: usize = 16_384;
 const MAPS_TIMEOUT: Duration = Duration::from_millis(20);
 const COUNTERS_TIMEOUT: Duration = Duration::from_secs(1);
+/// Ends the wait for a truncation that needs the waiting call by a way that this mount does not see, as through another mount.
+const TRUNCATION_TIMEOUT: Duration = Duration::from_secs(60);
 
 type Lineage = Rc<[u32]>;
 
@@ -146,7 +148,7 @@ impl Processes {
         let (nodes, mut mappings, mut is_complete) = (mount.file_nodes.list_mappable_nodes(), HashMap::default(), true);
         let get_content = |node: &OpenNode| node.find_handle(|_| true).map(|file| file.get_content_id());
         let is_own_truncation = |node: &&Rc<OpenNode>| {
-            node.truncating_thread.get().is_some_and(|id| id == call.thread.0 || get_content(node) == call.target)
+            mount.file_nodes.has_truncation(node.id, |id| id == call.thread.0 || get_content(node) == call.target)
         };
         let mut blocked_contents =
             Vec::from_iter(nodes.iter().filter(is_own_truncation).filter_map(|node| get_content(node)));
@@ -168,7 +170,12 @@ impl Processes {
             if self.has_mapping(&mount, &self.maps_reader, &file, self.list_writers(node, writer), &mut mappings).await
             {
                 node.clone().start_invalidation(0, file.get_size());
-                node.wait_for_invalidation().await;
+                if mount.file_nodes.has_truncation(node.id, |_| true) {
+                    let wait = node.wait_for_invalidation();
+                    let _ = mount.client.get_runtime().run_with_timeout(TRUNCATION_TIMEOUT, wait).await;
+                } else {
+                    node.wait_for_invalidation().await;
+                }
             }
         }
         is_complete

@@ -17,7 +17,7 @@ use pandofs_progress::{
 };
 use pandofs_protocol::limits::MAX_NAME_BYTES;
 use pandofs_protocol::{
-    Call, Commit, CommitOutcome, DisplacedVersion, Location, NewContent, NewFile, Ownership, VersionId,
+    Call, Commit, CommitOutcome, DisplacedVersion, Location, NewContent, NewFile, Ownership, Truncation, VersionId,
 };
 use pandofs_transport::{ShardRouter, SiteId};
 use pandofs_types::VersionVector;
@@ -63,6 +63,8 @@ pub enum RecoveryError {
     Restoration(#[from] Error),
     #[error("/{0} exists, and is not a directory that only root can access; rename it")]
     DirectoryNameTaken(String),
+    #[error("a process at {site} has truncated /{path}, and has not saved it; let it close its files, or end it")]
+    UnsavedTruncation { site: String, path: String },
 }
 
 /// What the rounds of one recovery share.
@@ -170,16 +172,28 @@ impl Client {
                     report(lost_file);
                 }
             };
-            self.restore_file(file, fallback, report_once).await
+            self.check_not_truncated(file).await?;
+            Ok(self.restore_file(file, fallback, report_once).await?)
         };
         // An error must not cancel the other files.
         let transfers = stream::iter(files.iter().zip(fallbacks)).map(restore_file).buffer_unordered(FILE_CONCURRENCY);
-        let finish_transfer = async |transfer: Result<Option<Transfer>, Error>| match transfer? {
-            Some(transfer) => self.finish_transfer(transfer, &report).await,
+        let finish_transfer = async |transfer: Result<Option<Transfer>, RecoveryError>| match transfer? {
+            Some(transfer) => Ok(self.finish_transfer(transfer, &report).await?),
             None => Ok(()),
         };
         let results = transfers.map(finish_transfer).buffer_unordered(TRANSFER_CONCURRENCY);
-        Ok(results.fold(Ok(()), async |outcome, result| outcome.and(result)).await?)
+        results.fold(Ok(()), async |outcome, result| outcome.and(result)).await
+    }
+
+    /// The writer's next commit replaces the lost version. A restored version would be mixed with its edits.
+    async fn check_not_truncated(&self, file: &IncompleteFile) -> Result<(), RecoveryError> {
+        let result = self.send_overwrite(file.inode, file.version, NewContent::EMPTY, Truncation::Check).await;
+        if let Some(CommitOutcome::Truncated) = ignore_inaccessible(result)? {
+            let site = self.get_router().layout.get_site_name(self.get_site()).to_string();
+            let path = join_path(&file.ancestors, &file.name).escape_ascii().to_string();
+            return Err(RecoveryError::UnsavedTruncation { site, path });
+        }
+        Ok(())
     }
 
     /// Calls `report` before the commit, after which no later run can tell that the file has lost a version.
@@ -239,6 +253,16 @@ impl Client {
         base: VersionId,
         content: NewContent,
     ) -> Result<CommitOutcome, Error> {
+        self.send_overwrite(inode, base, content, Truncation::None).await
+    }
+
+    async fn send_overwrite(
+        &self,
+        inode: Inode,
+        base: VersionId,
+        content: NewContent,
+        truncation: Truncation,
+    ) -> Result<CommitOutcome, Error> {
         let commit = Commit {
             inode,
             base,
@@ -250,7 +274,7 @@ impl Client {
             stale_count: 0,
             ctime: TimeUpdate::Now,
             is_mtime_explicit: true,
-            truncation: pandofs_protocol::Truncation::None,
+            truncation,
             atime: None,
         };
         let result = self.send_call(Call::Commit(commit)).await;

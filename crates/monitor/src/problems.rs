@@ -213,7 +213,7 @@ fn list_site_problems(site: &SiteReport, now: f64) -> Vec<Problem> {
         let names = format_names(&absent_nodes);
         let description = format!("restarted nodes cannot rule out that their disks are old, so they wait for {names}");
         let action = format!(
-            "Start {names}. Only for a node that will not return, run `pandofs node accept-loss --cluster DIR {name}`."
+            "Start {names}. Only for a node that has run and will not return, run `pandofs node accept-loss --cluster DIR {name}`."
         );
         problems.push(create_problem(Unavailable, description, &action));
     }

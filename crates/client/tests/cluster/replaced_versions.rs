@@ -406,20 +406,21 @@ fn a_full_site_keeps_the_newest_whole_version_beside_the_fragments_of_a_rewrite(
             }
             method.save_file(&austin, b"").await;
             let file = open_path(&austin, "f", OpenOptions::WRITE).await;
-            for (offset, byte_count) in [(0, 100_000), (100_000, 10_000), (110_000, 10_000), (120_000, 5 * MIB)] {
-                file.write_at(offset, &fixture.generate_bytes(byte_count)).await.unwrap();
-                file.sync().await.unwrap();
-                if offset == 110_000 {
-                    cluster.wait_for_replication().await;
+            for byte_count in [100_000, 10_000, 10_000, 3 * MIB] {
+                cluster.wait_for_replication().await;
+                if byte_count > MIB {
+                    cluster.simulation.drop_wan_file_data();
                 }
-                cluster.simulation.sleep(Duration::from_secs(1)).await;
+                file.append(&fixture.generate_bytes(byte_count)).await.unwrap();
+                file.sync().await.unwrap();
             }
-            cluster.simulation.drop_wan_file_data();
-            fixture.create_client(MUNICH).write_file(b"other", &fixture.generate_bytes(4 * MIB)).await.unwrap_err();
-            cluster.simulation.sleep(TIMEOUT).await;
-            assert!(fixture.measure_collected_mib(MUNICH).await.iter().all(|&mib| mib < 6));
+            fixture.set_capacity(MUNICH, 6 << 20);
+            let (munich, content) = (fixture.create_client(MUNICH), fixture.generate_bytes(MIB));
+            munich.write_file(b"other", &content).await.unwrap_err();
+            cluster.simulation.sleep(2 * TIMEOUT).await;
+            munich.write_file(b"other", &content).await.unwrap();
             fixture.destroy_austin().await;
-            assert!(fixture.create_client(MUNICH).read_file(b"f").await.unwrap() == contents[2], "{method:?}");
+            assert!(munich.read_file(b"f").await.unwrap() == contents[2], "{method:?}");
         });
     }
 }

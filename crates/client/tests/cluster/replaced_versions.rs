@@ -783,3 +783,27 @@ fn overlapping_syncs_end_beside_temporary_files_and_renames_that_outrun_the_link
         select(pin!(join_all((1..=8).map(run_sync))), write_files).await;
     });
 }
+
+#[test]
+fn periodic_syncs_beside_temporary_files_leave_the_lag_bounded() {
+    run_test(31, async |fixture| {
+        let (simulation, austin) = (&fixture.cluster.simulation, fixture.create_client(AUSTIN));
+        simulation.set_wan_bandwidth(Some(LINK_MBIT));
+        let write_files = pin!(async {
+            for index in 0u32..600 {
+                austin.write_file(index.to_string().as_bytes(), &fixture.generate_bytes(MIB / 2)).await.unwrap();
+                if index > 0 {
+                    austin.remove_file(Inode::ROOT, (index - 1).to_string().as_bytes()).await.unwrap();
+                }
+                simulation.sleep(Duration::from_millis(250)).await;
+            }
+            let age = fixture.get_data_age().await;
+            assert!(age < Duration::from_secs(75), "age={age:?}");
+        });
+        let run_sync = async |index: u32| {
+            simulation.sleep(index * Duration::from_secs(1)).await;
+            fixture.sync_austin().await;
+        };
+        select(pin!(join_all((1..=300).map(run_sync))), write_files).await;
+    });
+}

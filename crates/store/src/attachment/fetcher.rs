@@ -442,12 +442,12 @@ impl Fetcher {
         let may_abandon = may_abandon || is_small_and_old;
         let last_timestamp = class.queue.borrow().get_entry(key).get_last_timestamp();
         let is_replaced = || class.queue.borrow().is_replaced(key, last_timestamp);
+        // The deletions between two waiting `sync` calls expire only after the first has ended, so this limits the rate of calls.
+        let can_expire = running_plan.is_some_and(Plan::is_optional);
+        let interval = if is_small_and_old || can_expire { SMALL_RECHECK_INTERVAL } else { RECHECK_INTERVAL };
         let wait_for_replacement = async {
             loop {
-                self.leader
-                    .runtime
-                    .sleep(if is_small_and_old { SMALL_RECHECK_INTERVAL } else { RECHECK_INTERVAL })
-                    .await;
+                self.leader.runtime.sleep(interval).await;
                 if (!is_small_and_old || is_replaced())
                     && let Some(plan) = Box::pin(self.create_plan(class, key)).await
                     && plan.supersedes_fetch(versions.clone(), running_plan, may_abandon)

@@ -21,6 +21,10 @@ const MAX_GAP_COUNT: usize = 8;
 /// A barrier is this far in the future, so that the shards know it before they receive an operation beyond it.
 const BARRIER_MARGIN: Duration = Duration::from_millis(250);
 
+/// The number of waiting `sync` calls whose versions a site fetches even if they have a substitute. With one set of versions for
+/// each call, it would never catch up with many overlapping ones.
+pub(crate) const EXEMPT_POSITION_COUNT: usize = 4;
+
 /// Lets a new topology leader, here or at the origin, learn the position for which a `sync` waits.
 pub(super) const AWAITED_POSITION_DELAY: Duration = Duration::from_secs(4);
 
@@ -41,6 +45,8 @@ pub(super) struct Gaps {
     pub relayed_barriers: Vec<u64>,
     /// Those of the oldest waiting `sync` calls, each with the time of the last poll that had it.
     awaited_positions: BTreeMap<u64, Duration>,
+    /// Those of the next calls.
+    later_positions: Vec<u64>,
 }
 
 impl Gaps {
@@ -50,8 +56,9 @@ impl Gaps {
         self.barrier = if self.inherited_barrier == Some(barrier) { 0 } else { barrier };
     }
 
-    pub fn follow_syncs(&mut self, complete: u64, positions: impl Iterator<Item = u64>, now: Duration) {
-        self.awaited_positions.extend(positions.map(|position| (position, now)));
+    pub fn follow_syncs(&mut self, complete: u64, mut positions: impl Iterator<Item = u64>, now: Duration) {
+        self.awaited_positions.extend(positions.by_ref().take(EXEMPT_POSITION_COUNT).map(|position| (position, now)));
+        self.later_positions = positions.collect();
         self.awaited_positions
             .retain(|&position, polled_at| position > complete && now < *polled_at + AWAITED_POSITION_DELAY);
     }
@@ -61,7 +68,7 @@ impl Gaps {
     }
 
     pub fn has_sync_start(&self, range: Range<u64>) -> bool {
-        self.awaited_positions.keys().any(|position| range.contains(position))
+        self.awaited_positions.keys().chain(&self.later_positions).any(|position| range.contains(position))
     }
 
     /// Ignores a position that is already in a gap, because the site cannot report it.

@@ -28,7 +28,7 @@ pub(crate) use self::damage::AuditValidity;
 pub use self::damage::Damage;
 pub use self::epoch::{ShardEpoch, find_attachment_epoch};
 use self::fetcher::Fetcher;
-pub(crate) use self::gaps::{GapTracker, list_positions};
+pub(crate) use self::gaps::{EXEMPT_POSITION_COUNT, GapTracker, list_positions};
 pub use self::logged::UnmergedOperations;
 pub(crate) use self::progress::AttachmentProgress;
 pub(crate) use self::release::{AgeTracker, FetchReport, ReleaseTracker};

@@ -162,8 +162,9 @@ impl AgeTracker {
             let history = self.histories.entry(origin).or_default();
             history.record_contact(elapsed, published, merged.get(origin), merged);
             let (pins, contact_time) = (self.pins.entry(origin).or_default(), history.contact_time);
-            pins.retain(|&pin, reported_at| pin > complete.get(origin) && contact_time < *reported_at + retention_time);
+            // The origin reports a position until it hears that the site has reached it.
             pins.extend(list_positions(awaited, origin).map(|pin| (pin, contact_time)));
+            pins.retain(|&pin, reported_at| pin > complete.get(origin) && contact_time < *reported_at + retention_time);
             (origin, pins.keys().copied().fold(history.find_settled_merges(retention_time).get(origin), u64::min))
         };
         reachable_origins.map(compute_position).collect()

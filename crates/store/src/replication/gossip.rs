@@ -9,7 +9,7 @@ use pandofs_transport::{Service, ShardId, SiteId};
 use serde::{Deserialize, Serialize};
 
 use super::Replication;
-use crate::attachment::list_positions;
+use crate::attachment::{EXEMPT_POSITION_COUNT, list_positions};
 use crate::merge::job::Epoch;
 use crate::replication::continuity::StreamPosition;
 use crate::replication::stability::Announcement;
@@ -26,8 +26,8 @@ const CALL_TIMEOUT: Duration = Duration::from_secs(1);
 const SILENCE_TIMEOUT: Duration = Duration::from_secs(3);
 const AWAITED_POSITION_TIMEOUT: Duration = Duration::from_secs(6);
 const MAX_AWAITED_POSITION_COUNT: usize = 1024;
-/// For each target. It fetches one set of versions for each, and so would never catch up with many overlapping calls.
-const REPORTED_POSITION_COUNT: usize = 4;
+/// For each target. Those beyond [`EXEMPT_POSITION_COUNT`] only tell it which deleted versions to fetch first.
+const REPORTED_POSITION_COUNT: usize = 32;
 
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub(crate) struct SiteReport {
@@ -89,7 +89,8 @@ impl Gossip {
     pub fn list_exempt_positions(&self, origin: SiteId, target: SiteId) -> Vec<u64> {
         let barrier = self.reports.get(target.to_index()).map(|report| report.barriers.get(origin));
         let awaited = self.reports.get(origin.to_index()).map_or(&[][..], |report| &report.awaited);
-        barrier.into_iter().chain(list_positions(awaited, target)).filter(|&position| position > 0).collect()
+        let awaited = list_positions(awaited, target).take(EXEMPT_POSITION_COUNT);
+        barrier.into_iter().chain(awaited).filter(|&position| position > 0).collect()
     }
 
     /// What each site has published, except those that do not know.

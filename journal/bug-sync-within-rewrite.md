@@ -13,8 +13,12 @@ The case still failed, because the longer `sync` delayed the rewrite until the f
 **Cost.** Displaced content stays longer by the lag. `sync` also waits for the data of files that were deleted or truncated before it, for up to 30 s each unless a rewrite has started. Beside temporary files that
 outrun the link, it takes 31 s.
 
-**Open.** If that data does not arrive in 30 s, and the shard sees no rewrite, the deletion counts as final for the position of a `sync` or a barrier. A rewrite
-in a recreated directory or on another shard is then lost with the deleted version (`sync_within_rewrite_of_recreated_directory`, an expected failure). Without that rule,
-each call would ship all temporary files of 30 s. A lookup of the former path in the whole site was not tried.
+**Second fix.** If that data did not arrive in 30 s, and the shard saw no rewrite, the deletion counted as final for the position of a `sync` or a barrier. A recreated
+directory has the shard of the former one, but another inode. So a file of the same name in any directory of the shard now counts as a rewrite, until a later one is deleted too.
+It can only lengthen a lifetime. Beside temporary directories whose files have one name, a `sync` ships a few more of them: 43 s instead of 33 s in the simulator.
 
-**Tests.** `sync_within_a_rewrite_waits_for_the_deleted_version_and_not_for_the_later_one`; the case `sync_within_rewrite_skips_version`.
+**Open.** A rewrite on another shard is still lost with the deleted version (`sync_within_rewrite_on_other_shard`, an expected failure). Rejected on paper: fetching each deleted file that
+has moved between shards. Each call would ship all spool files of 30 s, and a successor that is moved in would still be missed. The shards would have to exchange their new names.
+
+**Tests.** `sync_within_a_rewrite_waits_for_the_deleted_version_and_not_for_the_later_one`, `sync_within_a_rewrite_in_a_recreated_directory_keeps_the_deleted_version_in_the_lag`,
+`sync_skips_the_files_of_temporary_directories_although_they_have_one_name`; the cases `sync_within_rewrite_skips_version` and `sync_within_rewrite_of_recreated_directory`.

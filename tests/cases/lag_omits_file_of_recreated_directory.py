@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """austin saves version 1 of out/checkpoint, of 64 MiB, on a link of 10 Mbit/s. 3 s later a job runs `rm -r out; mkdir out`, and after 17 s more
 saves version 2. Only with SYNC=1 does a `sync` start in between. 20 s later, after a last `status`, austin is destroyed and retired.
-Control: the job only unlinks version 1.
+With MOVED=1, version 1 comes by rename from a directory of another shard. Control: the job only unlinks version 1.
 Right outcome: munich has version 1 or 2, or `potential_loss` has covered the save of version 1."""
 
 import os
@@ -11,6 +11,15 @@ from pathlib import Path
 
 from common import BINARY, IS_CONTROL, MIB, Cluster, Result, run_case
 
+SLOT_SHIFT = 51
+
+
+def create_directory_on_other_shard(directory: Path) -> Path:
+    siblings = [directory.with_name(f"staging{index}") for index in range(16)]
+    for sibling in siblings:
+        sibling.mkdir()
+    return next(each for each in siblings if each.stat().st_ino >> SLOT_SHIFT != directory.stat().st_ino >> SLOT_SHIFT)
+
 
 def check_lag(work_directory: Path) -> Result:
     cluster = Cluster(work_directory, "--sites 2 --shards 2 --wan-mbit 10")
@@ -18,7 +27,9 @@ def check_lag(work_directory: Path) -> Result:
     path, versions = austin / "out" / "checkpoint", [os.urandom(64 * MIB) for _ in range(2)]
     path.parent.mkdir()
     cluster.sync_sites()
-    path.write_bytes(versions[0])
+    staging = create_directory_on_other_shard(path.parent) if os.environ.get("MOVED") == "1" and not IS_CONTROL else path.parent
+    (staging / path.name).write_bytes(versions[0])
+    (staging / path.name).rename(path)
     save_time = time.monotonic()
     time.sleep(3)
     path.unlink()

@@ -69,7 +69,9 @@ impl AttachmentData for FileData {
         let Inode(id) = peek_payload_inode(payload).filter(|inode| is_relevant(inode.0))?;
         let operation = peek_operation(payload)?;
         let kind = match &operation.change {
-            Change::File(FileChange::Write { .. }) if is_rewrite(payload) => ReplacementKind::Discard { path_id: id },
+            Change::File(FileChange::Write { .. }) if is_rewrite(payload) => {
+                ReplacementKind::Discard { path_id: id, name_id: None }
+            }
             Change::File(FileChange::Write { .. }) => ReplacementKind::Edit,
             Change::File(FileChange::Unlink { release: Release::None, .. }) => return None,
             // In a rename, the link of the other file touches the directory.
@@ -77,17 +79,18 @@ impl AttachmentData for FileData {
                 ReplacementKind::Rename
             }
             Change::File(FileChange::Unlink { tombstone, .. }) => {
-                ReplacementKind::Discard { path_id: compute_path_id(&tombstone.link.location) }
+                let (path_id, name_id) = compute_path_ids(&tombstone.link.location);
+                ReplacementKind::Discard { path_id, name_id: Some(name_id) }
             }
             _ => return None,
         };
         Some((id, kind))
     }
 
-    fn identify_new_path(&self, payload: &[u8]) -> Option<u64> {
+    fn identify_new_path(&self, payload: &[u8]) -> Option<(u64, u64)> {
         match peek_operation(payload)?.change {
             Change::File(FileChange::Create { location, .. } | FileChange::Link { location, .. }) => {
-                Some(compute_path_id(&location))
+                Some(compute_path_ids(&location))
             }
             _ => None,
         }
@@ -132,8 +135,10 @@ impl AttachmentData for FileData {
     }
 }
 
-fn compute_path_id(Location { parent, name }: &Location) -> u64 {
-    NameHash::compute(name).0 ^ parent.0.reverse_bits()
+/// The `path_id` and the `name_id`.
+fn compute_path_ids(Location { parent, name }: &Location) -> (u64, u64) {
+    let name_id = NameHash::compute(name).0;
+    (name_id ^ parent.0.reverse_bits(), name_id)
 }
 
 /// Hidden versions count, like deleted files until they are purged, because a concurrent rename can reveal them. Those

@@ -807,3 +807,50 @@ fn periodic_syncs_beside_temporary_files_leave_the_lag_bounded() {
         select(pin!(join_all((1..=300).map(run_sync))), write_files).await;
     });
 }
+
+#[test]
+fn sync_within_a_rewrite_in_a_recreated_directory_keeps_the_deleted_version_in_the_lag() {
+    run_test(29, async |fixture| {
+        let (simulation, austin) = (&fixture.cluster.simulation, fixture.create_client(AUSTIN));
+        simulation.set_wan_bandwidth(Some(LINK_MBIT));
+        let directory = austin.create_directories(b"out", 0o755).await.unwrap();
+        let content = fixture.generate_bytes(4 * FILE_BYTES);
+        austin.write_file(b"out/f", &content).await.unwrap();
+        austin.remove_file(directory, b"f").await.unwrap();
+        austin.remove_directory(Inode::ROOT, b"out").await.unwrap();
+        austin.create_directories(b"out", 0o755).await.unwrap();
+        let rewrite_file = async {
+            simulation.sleep(4 * SAVE_INTERVAL).await;
+            austin.write_file(b"out/f", &fixture.generate_bytes(9 * FILE_BYTES)).await.unwrap();
+        };
+        join(fixture.sync_austin(), rewrite_file).await;
+        fixture.destroy_austin().await;
+        assert!(fixture.create_client(MUNICH).read_file(b"out/f").await.unwrap() == content);
+    });
+}
+
+#[test]
+fn sync_skips_the_files_of_temporary_directories_although_they_have_one_name() {
+    run_test(30, async |fixture| {
+        let (simulation, austin) = (&fixture.cluster.simulation, fixture.create_client(AUSTIN));
+        simulation.set_wan_bandwidth(Some(LINK_MBIT));
+        let write_files = pin!(async {
+            for index in 0u32.. {
+                let directory = austin.create_directories(index.to_string().as_bytes(), 0o755).await.unwrap();
+                austin.write_file(format!("{index}/f").as_bytes(), &fixture.generate_bytes(MIB)).await.unwrap();
+                simulation.sleep(Duration::from_millis(400)).await;
+                austin.remove_file(directory, b"f").await.unwrap();
+            }
+        });
+        let run_syncs = pin!(async {
+            simulation.sleep(10 * SAVE_INTERVAL).await;
+            for _ in 0..2 {
+                let start = simulation.get_time();
+                fixture.sync_austin().await;
+                let duration = simulation.get_time() - start;
+                assert!(duration < Duration::from_secs(60), "duration={duration:?}");
+            }
+        });
+        select(run_syncs, write_files).await;
+    });
+}

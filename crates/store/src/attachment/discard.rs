@@ -94,14 +94,18 @@ impl Fetcher {
             if needed.iter().any(|version| (version.writer, version.timestamp) == (self.origin, start)) {
                 continue;
             }
-            let Lifetime { replaced_at, mut end, is_expired, is_rewritten, .. } =
-                queue.lifetimes.find_lifetime((id, start)).unwrap_or_default();
+            let lifetime = queue.lifetimes.find_lifetime((id, start)).unwrap_or_default();
+            let Lifetime { replaced_at, mut end, is_expired, mut is_rewritten, namesake_start, .. } = lifetime;
+            is_rewritten |= is_expired && queue.lifetimes.has_pending_namesake(&lifetime);
             // Another site that has replaced it can have relied on all writes of the origin up to `gap_end`.
             let (is_replaced_by_origin, replaced_by) =
                 (replaced_at.is_some() || !is_scan_complete, replaced_at.unwrap_or(gap_end));
             // Another shard can have rewritten its path, so the gap ends this early only for an exempt position.
             if is_expired && !is_rewritten && end.is_some_and(|end| gaps.has_exempt_position(replaced_by..end)) {
                 end = Some(replaced_by);
+            }
+            if is_expired {
+                end = end.max(namesake_start);
             }
             let has_substitute = !queue.lifetimes.is_removed((id, start))
                 && item.byte_count <= needed_bytes.saturating_mul(MAX_SHRINK_FACTOR);

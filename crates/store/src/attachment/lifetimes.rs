@@ -6,11 +6,14 @@
 //! - at the next version of its path that is final, because it was discarded too;
 //! - or when it *expires*, [`crate::StoreOptions::retention_time`] later. It is still fetched if a rewrite has started.
 //!
+//! A file with the same name in another directory, a *namesake*, can be a rewrite too, because that directory can have replaced the former
+//! one. So it starts a rewrite, which lasts until a later namesake is deleted. But it never shortens a lifetime.
+//!
 //! A shard sees only some rewrites, so no `sync` relies on that: nothing expires that was discarded after the start of a waiting
 //! one (see [`super::AgeTracker`]). Whatever position ends it, the site holds each version that was current at its start, or a
 //! successor through edits, renames and final versions.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 
 use pandofs_runtime::HashMap;
 
@@ -29,6 +32,19 @@ pub(super) struct Lifetime {
     pub is_expired: bool,
     /// Whether its path has got new content within that time.
     pub is_rewritten: bool,
+    /// That of its deletion.
+    pub name_id: Option<u64>,
+    /// The start of the first namesake that was written after its deletion and is deleted too.
+    pub namesake_start: Option<u64>,
+}
+
+/// The deleted versions of one name that have no `namesake_start`.
+#[derive(Default)]
+struct NameHistory {
+    /// Each with its `replaced_at`. Not empty.
+    versions: BTreeSet<(u64, VersionKey)>,
+    /// When a subject last got the name.
+    reused_at: u64,
 }
 
 #[derive(Default)]
@@ -52,6 +68,7 @@ pub(super) struct Lifetimes {
     version_count: usize,
     /// The discarded version of each path whose lifetime has no end yet.
     discarded: HashMap<u64, VersionKey>,
+    names: HashMap<u64, NameHistory>,
     /// When each version was discarded, and its path. Sorted.
     expiry_queue: VecDeque<(u64, u64, VersionKey)>,
 }
@@ -66,7 +83,19 @@ impl Lifetimes {
     }
 
     pub fn has_discarded_versions(&self) -> bool {
-        !self.discarded.is_empty() && !self.is_empty()
+        !(self.is_empty() || self.discarded.is_empty() && self.names.is_empty())
+    }
+
+    pub fn add_name_reuse(&mut self, name_id: u64, timestamp: u64) {
+        if let Some(history) = self.names.get_mut(&name_id) {
+            history.reused_at = timestamp;
+        }
+    }
+
+    /// Whether a file has got the name of the version with `lifetime` since its deletion, and no such namesake is known to be whole.
+    pub fn has_pending_namesake(&self, lifetime: &Lifetime) -> bool {
+        let history = lifetime.name_id.and_then(|name_id| self.names.get(&name_id));
+        lifetime.namesake_start.is_none() && history.is_some_and(|each| Some(each.reused_at) >= lifetime.replaced_at)
     }
 
     pub fn add_rewrite(&mut self, path_id: u64) {
@@ -107,22 +136,36 @@ impl Lifetimes {
         }
         let Some(history) = self.subjects.get_mut(&id) else { return };
         if byte_count < std::mem::replace(&mut history.byte_count, byte_count) && kind == ReplacementKind::Edit {
-            kind = ReplacementKind::Discard { path_id: id };
+            kind = ReplacementKind::Discard { path_id: id, name_id: None };
         }
         if kind != ReplacementKind::Edit {
             history.removed_at = timestamp;
         }
         let Some(lifetime) = history.lifetimes.last_mut().filter(|last| last.replaced_at.is_none()) else { return };
         lifetime.replaced_at = Some(timestamp);
-        let ReplacementKind::Discard { path_id } = kind else {
+        let ReplacementKind::Discard { path_id, name_id } = kind else {
             lifetime.end = Some(timestamp);
             return;
         };
-        lifetime.is_rewritten = byte_count > 0;
+        (lifetime.is_rewritten, lifetime.name_id) = (byte_count > 0, name_id);
         let start = lifetime.start;
+        if let Some(name_id) = name_id {
+            self.add_deletion(name_id, timestamp, (id, start));
+        }
         self.expiry_queue.push_back((timestamp, path_id, (id, start)));
         if let Some(predecessor) = self.discarded.insert(path_id, (id, start)) {
             self.end_lifetime(predecessor, start, false);
+        }
+    }
+
+    fn add_deletion(&mut self, name_id: u64, timestamp: u64, version @ (_, start): VersionKey) {
+        let versions = &mut self.names.entry(name_id).or_default().versions;
+        let predecessors = Vec::from_iter(versions.extract_if(..(start, (0, 0)), |_| true));
+        versions.insert((timestamp, version));
+        for (_, predecessor) in predecessors {
+            if let Some(lifetime) = self.find_lifetime_mut(predecessor) {
+                lifetime.namesake_start = Some(start);
+            }
         }
     }
 
@@ -142,7 +185,16 @@ impl Lifetimes {
     /// Forgets the versions of the subject `id` up to the timestamp `through`.
     pub fn remove_versions(&mut self, id: u64, through: u64) {
         let Some(SubjectHistory { lifetimes, .. }) = self.subjects.get_mut(&id) else { return };
-        self.version_count -= lifetimes.drain(..lifetimes.partition_point(|lifetime| lifetime.start <= through)).len();
+        for lifetime in lifetimes.drain(..lifetimes.partition_point(|lifetime| lifetime.start <= through)) {
+            self.version_count -= 1;
+            if let Lifetime { start, replaced_at: Some(replaced_at), name_id: Some(name_id), .. } = lifetime
+                && let Some(NameHistory { versions, .. }) = self.names.get_mut(&name_id)
+                && versions.remove(&(replaced_at, (id, start)))
+                && versions.is_empty()
+            {
+                self.names.remove(&name_id);
+            }
+        }
         if lifetimes.is_empty() {
             self.subjects.remove(&id);
         }
@@ -186,7 +238,7 @@ mod tests {
         let (mut lifetimes, versions) = (Lifetimes::default(), [(1, 10), (2, 20), (3, 30)]);
         for ((id, timestamp), path_id) in versions.into_iter().zip([7, 8, 7]) {
             lifetimes.add_version((id, timestamp), 100);
-            lifetimes.add_replacement(id, timestamp + 1, ReplacementKind::Discard { path_id }, 0);
+            lifetimes.add_replacement(id, timestamp + 1, ReplacementKind::Discard { path_id, name_id: None }, 0);
         }
         assert_eq!(list_ends(&lifetimes, &versions), [Some(30), None, None]);
         lifetimes.expire_versions(21, 99);

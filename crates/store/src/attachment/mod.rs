@@ -78,8 +78,9 @@ pub enum ReplacementKind {
     Edit,
     /// By the version of another subject.
     Rename,
-    /// By nothing, or by what can be a fragment. Successive versions of one path have the same `path_id`.
-    Discard { path_id: u64 },
+    /// By nothing, or by what can be a fragment. Successive versions of one path have the same `path_id`, unless a directory
+    /// of it was replaced. If they were deleted, they then still have the same `name_id`, as unrelated ones can.
+    Discard { path_id: u64, name_id: Option<u64> },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -130,8 +131,8 @@ pub trait AttachmentData {
         None
     }
 
-    /// The `path_id` of the name that an operation gives to a subject.
-    fn identify_new_path(&self, _payload: &[u8]) -> Option<u64> {
+    /// The `path_id` and `name_id` of the name that an operation gives to a subject.
+    fn identify_new_path(&self, _payload: &[u8]) -> Option<(u64, u64)> {
         None
     }
 

@@ -82,9 +82,10 @@ impl Fetcher {
                 lifetimes.add_replacement(id, item.timestamp, kind, byte_count.unwrap_or(0));
             }
             if lifetimes.has_discarded_versions()
-                && let Some(path_id) = self.data.identify_new_path(&item.payload)
+                && let Some((path_id, name_id)) = self.data.identify_new_path(&item.payload)
             {
                 lifetimes.add_rewrite(path_id);
+                lifetimes.add_name_reuse(name_id, item.timestamp);
             }
             if let Some(byte_count) = byte_count.filter(|&each| SizeClass::find_index(each) == class_index)
                 && let Some(subject) = self.data.identify_operation(&item.payload)

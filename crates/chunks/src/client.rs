@@ -205,7 +205,7 @@ impl ChunkClient {
     ) -> Result<(), ChunkError> {
         let (subtrees, purpose) = (list_subtrees(manifest.get_root()), Purpose::Shipping { origin, priority });
         if subtrees.iter().all(Subtree::is_small_chunk)
-            && self.shipping_batcher.ship_chunks(&subtrees, purpose, self.get_epoch()).join().await
+            && self.shipping_batcher.ship_chunks(&subtrees, purpose, self.get_epoch()).await
         {
             return Ok(());
         }

@@ -570,12 +570,21 @@ fn sync_within_a_rewrite_waits_for_the_deleted_version_and_not_for_the_later_one
 
 #[test]
 fn the_transfers_of_small_files_end_when_the_files_are_replaced() {
+    check_replaced_transfers(1_000_000, 50, Duration::from_millis(200));
+}
+
+#[test]
+fn batched_transfers_end_when_the_files_are_replaced() {
+    check_replaced_transfers(60_000, 1000, Duration::from_millis(20));
+}
+
+fn check_replaced_transfers(byte_count: usize, save_count: usize, save_interval: Duration) {
     run_test(12, async |fixture| {
         let (simulation, austin) = (&fixture.cluster.simulation, fixture.create_client(AUSTIN));
         simulation.set_wan_bandwidth(Some(LINK_MBIT));
-        for _ in 0..50 {
-            SaveMethod::Rename.save_file(&austin, &fixture.generate_bytes(1_000_000)).await;
-            simulation.sleep(Duration::from_millis(200)).await;
+        for _ in 0..save_count {
+            SaveMethod::Rename.save_file(&austin, &fixture.generate_bytes(byte_count)).await;
+            simulation.sleep(save_interval).await;
         }
         let start = simulation.get_time();
         fixture.sync_austin().await;

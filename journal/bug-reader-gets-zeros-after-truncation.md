@@ -1,4 +1,4 @@
-# A read that raced another mount's truncation returned zeros (open beside `O_RDWR`)
+# A read that raced another mount's truncation returned zeros
 
 Found by a model tester.
 
@@ -11,8 +11,12 @@ Found by a model tester.
   past the end returns only after the [running reads](bug-k12-read-mixes-versions.md), and new reads wait until its thread has run and the size is lowered. A read repeats a
   lookup that was given up, for up to 2 s. Six logs with twelve readers then had no zeros in 12,547 reads.
 - **Wrong guesses.** The kernel's zeroing of the last page was not the rest of the cause. A reader that slept while its request was still queued had counted as finished.
-- **Open.** An `O_RDWR` handle writes through the page cache. While it extends the file, the kernel ignores every size in a reply, and keeps a page locked for which
-  a running read waits. So neither can the size be lowered nor the read be awaited. Direct I/O would avoid both, but the kernel then refuses `MAP_SHARED` on the handle.
-  Zeros also remain possible if the lookup fails for 2 s, or the reader is in another PID namespace.
+- **Cached appends.** An `O_RDWR` or `O_DSYNC` handle writes through the page cache. While it extends the file, the kernel ignores the size in a reply, so 29 of 40 reads had zeros.
+  Only the reply to a change of attributes is exempt, because that holds the lock of the file. A read now waits while a walker calls `chown(-1, -1)`, which reaches no node.
+  That left 12 of 136 reads wrong: those that were already running. Making their short pages wait too did not help, because the appender holds the lock of the file and waits for the last page.
+  That page now fails after 0.1 s. None of 1,208 reads then had zeros. Direct I/O would avoid it all, but the kernel then refuses `MAP_SHARED` on the handle.
+- **Open.** Such a read ends early, or gives `EIO` if it started in that page: 16 of 1,095 reads of a follower did, beside five truncations a second, where 141 of 1,484 had zeros before.
+  Zeros remain possible if the lookup fails for 2 s, or the mount may not trace the reader.
 - **Cost.** An appender that has not paused since the truncation waits for each read. Beside two busy readers it made 2,116 appends in 20 s instead of 6,119.
-- **Test.** `reader_gets_zeros_after_log_truncation` and `reader_gets_zeros_beside_open_log` in `tests/cases`. `reader_gets_zeros_beside_readable_log` fails.
+- **Test.** `reader_gets_zeros_after_log_truncation` and `reader_gets_zeros_beside_open_log` in `tests/cases`, and for cached appends
+  `cached_appends_keep_excess_size` and `reader_gets_zeros_beside_readable_log`. `follower_gets_eio_beside_readable_log` fails.

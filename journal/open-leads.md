@@ -5,7 +5,6 @@ Model testers noted these from reading the code, or saw them once. Each still ha
 | Area | Lead |
 |---|---|
 | Checkers | No history covers permissions, the loss of a site, or full and corrupt disks |
-| Mounts | Set-id bits differed from tmpfs after `fallocate`, after a write by squashed root, and on an unlinked mapped file |
 | Retirement | Killing the command repeatedly left `NAME.lost-INODE` files, twice in a large run. It can print "reverted" for a file that a user has just overwritten |
 | Commands | `file_count` of `status` seems to omit conflict copies |
 

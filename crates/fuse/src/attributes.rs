@@ -6,6 +6,7 @@ use pandofs_client::{AttributeChanges, Attributes, FileKind, FileTime, Inode, Pa
 use crate::context::Context;
 use crate::convert::to_attribute_changes;
 use crate::errno::Failure;
+use crate::excess_sizes::LOOKUP_RETRY_TIMEOUT;
 use crate::files::OpenFile;
 use crate::nodes::resolve_file_alias;
 use crate::system_call::SystemCall;
@@ -42,6 +43,10 @@ impl Context {
             }
             let _admission = file.admit_cached_read().await;
             file.wait_for_lowered_size(self.client.get_runtime()).await;
+            if file.node.stalled_reads.is_empty() && self.needs_locked_size(&file.node).await {
+                self.wait_for_locked_size(&file.node, LOOKUP_RETRY_TIMEOUT).await;
+                file.wait_for_lowered_size(self.client.get_runtime()).await;
+            }
             self.use_file(&file).record_cached_read();
         }
         Ok(self.create_attribute_reply(node.0, attributes))
@@ -53,6 +58,9 @@ impl Context {
         request: SetAttr,
         handle: Option<FileHandle>,
     ) -> Result<TimedAttributes, Failure> {
+        if self.mount.size_lookups.is_walker(self.thread_id) {
+            return self.serve_size_request();
+        }
         let _truncation = request.size.map(|_| self.mount.file_nodes.start_truncation(node.0, self.thread_id));
         let inode = self.resolve_open_node(node).await?;
         let (file, is_truncation) = (self.mount.file_nodes.find_handle(node.0), request.size.is_some());

@@ -2,6 +2,7 @@
 //!
 //! If another mount has shortened a file, a read that is running gets the longer content. An append that has taken its offset
 //! from the old size raises the size again when it returns, so no read runs from then until the size has been lowered.
+//! A cached append cannot wait for that, so there a read waits until the size has been sent under the lock of the file.
 
 use std::cell::{Cell, RefCell};
 use std::collections::VecDeque;
@@ -13,10 +14,12 @@ use pandofs_client::{PageCache, Snapshot, ThreadState};
 use pandofs_runtime::SharedRuntime;
 use tokio::sync::RwLock;
 
+use crate::context::Context;
 use crate::files::OpenFile;
 use crate::kernel_cache::APPLY_TIME;
 use crate::open_node::OpenNode;
 use crate::processes::read_thread_state;
+use crate::system_call::SystemCall;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(1);
 /// For a writer that gets no processor.
@@ -24,7 +27,7 @@ const RUNNABLE_WRITER_TIMEOUT: Duration = Duration::from_secs(2);
 /// For one that is blocked, which can be for a page or lock whose holder waits for the invalidation.
 const BLOCKED_WRITER_TIMEOUT: Duration = Duration::from_millis(50);
 /// A read repeats a failed lookup of the size for this long.
-const LOOKUP_RETRY_TIMEOUT: Duration = Duration::from_secs(2);
+pub(crate) const LOOKUP_RETRY_TIMEOUT: Duration = Duration::from_secs(2);
 const LOOKUP_RETRY_DELAY: Duration = Duration::from_millis(5);
 /// Each queued append takes its offset from the excess size of the one before. So reads wait this long for the queue to empty.
 const APPEND_QUEUE_TIMEOUT: Duration = Duration::from_millis(100);
@@ -45,6 +48,11 @@ pub(crate) struct ExcessSizes {
     last_write: Cell<Option<(u32, Duration)>>,
     /// The last lookup of the size was given up.
     has_failed_lookup: Cell<bool>,
+    /// Cached appends can have kept the kernel's size in excess since the last size that was sent under the lock of the file.
+    needs_locked_size: Cell<bool>,
+    is_sending_locked_size: Cell<bool>,
+    /// The running walker that has been sent that size.
+    size_receiver: Cell<Option<u32>>,
 }
 
 impl ExcessSizes {
@@ -59,6 +67,23 @@ impl ExcessSizes {
 
     pub fn drop_longer_contents(&self) {
         self.longer_contents.take();
+    }
+
+    pub fn request_locked_size(&self) {
+        self.needs_locked_size.set(true);
+    }
+
+    /// Call before the reply that brings the size to the walker `thread_id`.
+    pub fn record_locked_size(&self, thread_id: u32) {
+        if self.needs_locked_size.take() {
+            self.size_receiver.set(Some(thread_id));
+        }
+    }
+
+    /// The walker takes the size before it waits for any page.
+    fn is_locked_size_pending(&self) -> bool {
+        let is_runnable = |thread_id| matches!(read_thread_state(thread_id), ThreadState::Runnable { .. });
+        self.needs_locked_size.get() || self.size_receiver.get().is_some_and(is_runnable)
     }
 
     pub fn record_write_reply(&self, thread_id: u32, now: Duration) {
@@ -98,6 +123,46 @@ impl ExcessSizes {
     }
 }
 
+impl Context {
+    /// Whether this request belongs to a read, and cached appends can be keeping the kernel's size in excess. `lseek` sends the
+    /// same first request, and holds the lock of the file.
+    pub async fn needs_locked_size(&self, node: &OpenNode) -> bool {
+        node.excess_sizes.is_locked_size_pending()
+            && SystemCall::read(&self.mount, self.thread_id).await.is_some_and(|call| call.is_read())
+    }
+
+    /// Has the size sent between two appends, each of which would otherwise take its offset from the excess size of the last.
+    pub fn start_locked_size(&self, node: &Rc<OpenNode>) {
+        if node.excess_sizes.is_sending_locked_size.replace(true) {
+            return;
+        }
+        let (mount, node) = (self.mount.clone(), node.clone());
+        self.client.get_runtime().spawn(async move {
+            let sizes = &node.excess_sizes;
+            // A walk that has failed would fail again.
+            if !mount.send_locked_size(&node).await {
+                sizes.needs_locked_size.set(false);
+            }
+            sizes.size_receiver.take();
+            sizes.is_sending_locked_size.set(false);
+        });
+    }
+
+    /// Completes once the kernel has taken a size under the lock of the file. Returns `false` after `timeout`.
+    pub async fn wait_for_locked_size(&self, node: &Rc<OpenNode>, timeout: Duration) -> bool {
+        let (sizes, runtime) = (&node.excess_sizes, self.client.get_runtime());
+        let deadline = runtime.get_monotonic_time() + timeout;
+        while sizes.is_locked_size_pending() {
+            if runtime.get_monotonic_time() >= deadline {
+                return false;
+            }
+            self.start_locked_size(node);
+            runtime.sleep(POLL_INTERVAL).await;
+        }
+        true
+    }
+}
+
 impl OpenFile {
     /// Call before the reply to the first request of a read. A lookup of the size fails if a call that has locked the root
     /// waits for its invalidation, so the next one can succeed.
@@ -117,6 +182,9 @@ impl OpenFile {
     /// `excludes_reads` must not be set for a cached write, whose locked page a read can be waiting for.
     pub async fn undo_excess_size(&self, runtime: &SharedRuntime, thread_id: u32, excludes_reads: bool) {
         let node = self.node.clone();
+        if !excludes_reads {
+            node.excess_sizes.request_locked_size();
+        }
         if !excludes_reads || node.excess_sizes.is_excluding_reads.get() {
             return node.start_invalidation(0, self.get_size());
         }

@@ -12,6 +12,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use fuser::{Errno, FallocateFlags, FileHandle, FopenFlags, INodeNo, OpenFlags, Whence, WriteFlags};
+use nix::unistd::{SysconfVar, sysconf};
 use pandofs_client::{Error, File, LockOwner, OpenOptions, PageCache, ThreadId, VersionId};
 
 use crate::context::Context;
@@ -34,6 +35,8 @@ const LOCKED_PAGE_TIMEOUT: Duration = Duration::from_millis(10);
 /// The kernel repeats a page fault that has failed, and then holds the lock of its process's address space. So for this
 /// long, further reads of that page fail at once.
 const FAULT_RETRY_TIME: Duration = Duration::from_millis(100);
+/// A page that the kernel could pad with zeros waits this long for the right size, and then fails.
+const PADDED_PAGE_TIMEOUT: Duration = Duration::from_millis(100);
 
 pub(crate) struct OpenFile {
     file: File,
@@ -53,8 +56,19 @@ pub(crate) struct OpenFile {
     /// always does, because those of an open file have no timeout.
     pub awaits_permission_check: Cell<bool>,
     append_parts: AppendParts,
+    has_cached_appends: Cell<bool>,
     /// The version at the open, if the handle reads it through the page cache and no handle was writing.
     page_version: Option<VersionId>,
+}
+
+fn get_page_bytes() -> u64 {
+    sysconf(SysconfVar::PAGE_SIZE).ok().flatten().map_or(u64::MAX, |bytes| bytes as u64)
+}
+
+impl OpenFile {
+    pub fn has_cached_appends(&self) -> bool {
+        self.has_cached_appends.get()
+    }
 }
 
 impl Deref for OpenFile {
@@ -136,6 +150,7 @@ impl Context {
             killed_edit_number: Cell::new(None),
             awaits_permission_check: Cell::new(false),
             append_parts: AppendParts::default(),
+            has_cached_appends: Cell::new(false),
             page_version,
         });
         file.node.add_handle(&file);
@@ -163,11 +178,21 @@ impl Context {
         if file.is_direct {
             self.use_file(&file).get_attributes().await?;
         }
-        loop {
+        let data = loop {
             if let Some(data) = self.attempt_read(&file, offset, length, flags).await? {
-                return Ok(data);
+                break data;
+            }
+        };
+        let is_padded = !file.is_direct && flags.0 & libc::O_DIRECT == 0 && data.len() < length as usize;
+        if is_padded && self.needs_locked_size(&file.node).await {
+            // The appender can hold the lock of the file and wait for one of these pages. After a failed read-ahead, the kernel
+            // reads each page by itself. After a failed page, it returns the earlier bytes, if there are any.
+            if u64::from(length) > get_page_bytes() || !self.wait_for_locked_size(&file.node, PADDED_PAGE_TIMEOUT).await
+            {
+                return Err(Errno::EIO.into());
             }
         }
+        Ok(data)
     }
 
     /// Returns `None` if the content was replaced while the read was [stalled](crate::stalled_reads).
@@ -269,6 +294,7 @@ impl Context {
         let mut has_further_part = false;
         let is_append = call.and_then(|call| call.get_append_flag()).unwrap_or(flags.0 & libc::O_APPEND != 0);
         if is_append {
+            file.has_cached_appends.set(!file.is_direct);
             has_further_part = self.append_part(&file, offset, &data, flags, call).await?;
         } else {
             self.use_file(&file).write_at(offset, &data).await?;
@@ -295,6 +321,7 @@ impl Context {
         // The kernel has appended at the end of a longer version.
         if end > file.get_size() {
             file.undo_excess_size(runtime, self.thread_id, file.is_direct).await;
+            self.start_locked_size(node);
         }
         node.record_size(end);
         node.excess_sizes.record_write_reply(self.thread_id, runtime.get_monotonic_time());

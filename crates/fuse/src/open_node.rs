@@ -270,6 +270,9 @@ impl PageCache for OpenNode {
     }
 
     fn keep_longer_content(&self, content: Snapshot, size: u64) {
+        if self.find_handle(OpenFile::has_cached_appends).is_some() {
+            self.excess_sizes.request_locked_size();
+        }
         // A write-back would save these bytes.
         if self.find_handle(|file| file.is_mappable).is_none() {
             self.excess_sizes.keep_longer_content(content, size);

@@ -12,6 +12,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use fuser::{Errno, FileAttr, INodeNo};
+use pandofs_runtime::HashMap;
 use tokio::sync::Mutex;
 
 use crate::context::{Context, MountState};
@@ -37,6 +38,8 @@ pub(crate) struct SizeLookups {
     /// Held during a lookup. It has the result of a walk that was given up, until that has ended.
     abandoned_walk: Mutex<Option<Receiver<bool>>>,
     current: RefCell<Weak<OpenNode>>,
+    /// The node of each walker that takes the lock of its file, by thread id.
+    locking_walkers: RefCell<HashMap<u32, Weak<OpenNode>>>,
 }
 
 impl SizeLookups {
@@ -49,11 +52,13 @@ impl SizeLookups {
             name,
             abandoned_walk: Mutex::default(),
             current: RefCell::default(),
+            locking_walkers: RefCell::default(),
         }
     }
 
     pub fn is_walker(&self, thread_id: u32) -> bool {
         self.walker.borrow().as_ref().is_some_and(|walker| walker.thread_id == thread_id)
+            || self.locking_walkers.borrow().contains_key(&thread_id)
     }
 }
 
@@ -76,7 +81,10 @@ impl MountState {
         let Some(result) = result else { return false };
         let deadline = runtime.get_monotonic_time() + LOOKUP_TIMEOUT;
         while result.try_recv() == Err(TryRecvError::Empty) {
-            if runtime.get_monotonic_time() > deadline {
+            let awaits_stalled_read = lookups.has_sent_size.get()
+                && !node.stalled_reads.is_empty()
+                && lookups.walker.borrow().as_ref().is_some_and(Walker::is_blocked);
+            if awaits_stalled_read || runtime.get_monotonic_time() > deadline {
                 *abandoned_walk = Some(result);
                 return false;
             }
@@ -84,11 +92,29 @@ impl MountState {
         }
         true
     }
+
+    /// Like [`Self::send_size`], between two writes. The kernel ignores any other size while a cached write extends the
+    /// file. No request that holds the lock of the file may wait for this.
+    pub async fn send_locked_size(&self, node: &Rc<OpenNode>) -> bool {
+        let lookups = &self.size_lookups;
+        let Ok(walker) = Walker::start(lookups.mountpoint.clone()) else { return false };
+        lookups.locking_walkers.borrow_mut().insert(walker.thread_id, Rc::downgrade(node));
+        let result = walker.start_empty_chown([&lookups.name, walker.thread_id.to_string().as_bytes()].concat().into());
+        let is_sent = loop {
+            match result.try_recv() {
+                Err(TryRecvError::Empty) => self.client.get_runtime().sleep(POLL_INTERVAL).await,
+                outcome => break outcome == Ok(true),
+            }
+        };
+        lookups.locking_walkers.borrow_mut().remove(&walker.thread_id);
+        is_sent
+    }
 }
 
 impl Context {
     fn find_walked_file(&self) -> Result<Rc<OpenFile>, Failure> {
-        let node = self.mount.size_lookups.current.borrow().upgrade();
+        let lookups = &self.mount.size_lookups;
+        let node = lookups.locking_walkers.borrow().get(&self.thread_id).unwrap_or(&lookups.current.borrow()).upgrade();
         Ok(node.and_then(|node| node.find_handle(|_| true)).ok_or(Errno::ENOENT)?)
     }
 
@@ -98,7 +124,10 @@ impl Context {
         let ino = INodeNo(self.mount.kernel_cache.inode_numbers.narrow_number(known.get_inode_number()));
         let attributes = FileAttr { ino, size: file.get_size(), ..to_file_attr(&known) };
         self.mount.file_nodes.record_size(file.node.id, attributes.size);
-        self.mount.size_lookups.has_sent_size.set(true);
+        match self.mount.size_lookups.locking_walkers.borrow().contains_key(&self.thread_id) {
+            true => file.node.excess_sizes.record_locked_size(self.thread_id),
+            false => self.mount.size_lookups.has_sent_size.set(true),
+        }
         Ok(TimedAttributes { attributes, attribute_timeout: Duration::ZERO, entry_timeout: Duration::ZERO })
     }
 

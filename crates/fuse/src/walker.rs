@@ -4,14 +4,15 @@
 //! other threads closes the FUSE device, which ends that wait. It can therefore wake no event loop, and is polled.
 
 use std::io;
-use std::os::fd::RawFd;
+use std::os::fd::{OwnedFd, RawFd};
 use std::path::{Path, PathBuf};
 use std::sync::mpsc::{self, Receiver, Sender};
 
 use bytes::Bytes;
-use nix::fcntl::{OFlag, open, openat};
+use nix::fcntl::{AtFlags, OFlag, open, openat};
 use nix::sched::{CloneFlags, unshare};
 use nix::sys::stat::{Mode, fstat};
+use nix::unistd::fchownat;
 use pandofs_client::ThreadState;
 
 use crate::processes::read_thread_state;
@@ -45,9 +46,13 @@ impl Walker {
 
     /// Looks up `name` in the root, and then asks for its attributes without the lock of the root.
     pub fn start_stat(&self, name: Bytes) -> Receiver<bool> {
+        self.start_calls(move |mountpoint| fstat(open_root_entry(mountpoint, &name)?).map(drop))
+    }
+
+    /// Like [`Self::start_stat`], by a change without effect, for which the kernel takes the lock of the file.
+    pub fn start_empty_chown(&self, name: Bytes) -> Receiver<bool> {
         self.start_calls(move |mountpoint| {
-            let root = open(mountpoint, DIRECTORY_FLAGS, Mode::empty())?;
-            fstat(openat(root, &name[..], OFlag::O_PATH | OFlag::O_CLOEXEC, Mode::empty())?).map(drop)
+            fchownat(open_root_entry(mountpoint, &name)?, "", None, None, AtFlags::AT_EMPTY_PATH)
         })
     }
 
@@ -72,6 +77,10 @@ fn leave_descriptor_table() -> io::Result<()> {
     // That of the listing is already closed.
     descriptors.into_iter().for_each(|descriptor| nix::unistd::close(descriptor).unwrap_or_default());
     Ok(())
+}
+
+fn open_root_entry(mountpoint: &Path, name: &[u8]) -> nix::Result<OwnedFd> {
+    openat(open(mountpoint, DIRECTORY_FLAGS, Mode::empty())?, name, OFlag::O_PATH | OFlag::O_CLOEXEC, Mode::empty())
 }
 
 /// Opens one component at a time, because the path can exceed `PATH_MAX`.

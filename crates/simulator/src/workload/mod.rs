@@ -85,7 +85,9 @@ impl Workloads {
         let is_site_lost = scenario.site_change == Some(SiteChange::Loss);
         let updates = OptionFuture::from(is_site_lost.then(|| Updates::create(&simulation, &clients[0]))).await;
         let sites = Vec::from_iter(scenario.list_lasting_sites());
-        wait_for_replication(&cluster.administrator, &sites, &sites, SETUP_TIMEOUT)
+        // A site that lacks the files of `updates` would create others with their names.
+        let targets = Vec::from_iter(sites.iter().copied().chain(is_site_lost.then(|| scenario.get_last_site())));
+        wait_for_replication(&cluster.administrator, &sites, &targets, SETUP_TIMEOUT)
             .await
             .expect("no fault is injected yet");
         if sites.len() >= 3 && simulation.generate_bool(20) {

@@ -119,6 +119,7 @@ impl Client {
             versions.filter(move |(version, _)| version.timestamp.time <= occupant.until).map(move |(version, time)| {
                 let is_relocated = occupant.is_in_former_directory
                     || occupant.is_in_private_directory
+                    || occupant.ownership.is_some_and(|ownership| ownership != version.ownership)
                     || history.has_ownership_changed(occupant.inode, version, *time)
                     || history.has_moved(file, [occupant.inode], *time)
                     || history.has_access_changed(file, occupant.until);

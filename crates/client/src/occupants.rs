@@ -23,6 +23,8 @@ pub(crate) struct Occupant {
     pub is_in_former_directory: bool,
     /// It still exists, and fewer users may reach it than the incomplete file.
     pub is_in_private_directory: bool,
+    /// The present one. A `chmod` that has raced the departure can have an earlier timestamp.
+    pub ownership: Option<Ownership>,
 }
 
 /// A path that an incomplete file has or had.
@@ -100,7 +102,9 @@ impl Client {
                     || self.was_deleted_by(occupant.inode, path.until, &history).await?;
                 if is_related && known.insert((file.inode, occupant.inode, occupant.until)) {
                     let is_in_private_directory = self.is_in_private_directory(occupant.inode, file).await?;
-                    selected.push(Occupant { is_in_private_directory, ..occupant });
+                    let attributes = ignore_inaccessible(self.get_attributes(occupant.inode).await)?;
+                    let ownership = attributes.map(|each| each.get_ownership());
+                    selected.push(Occupant { is_in_private_directory, ownership, ..occupant });
                 }
             }
             history.occupants.entry(file.inode).or_default().push(selected);
@@ -233,7 +237,14 @@ impl Client {
                 |(inode, unlinked_at)| {
                     let (until, is_in_former_directory) =
                         (unlinked_at.min(directory_until), directory_until != PRESENT);
-                    Occupant { inode, until, unlinked_at, is_in_former_directory, is_in_private_directory: false }
+                    Occupant {
+                        inode,
+                        until,
+                        unlinked_at,
+                        is_in_former_directory,
+                        is_in_private_directory: false,
+                        ownership: None,
+                    }
                 },
             ));
         }

@@ -668,6 +668,25 @@ fn content_from_another_directory_returns_only_to_its_owner() {
 }
 
 #[test]
+fn a_restriction_that_races_the_rename_of_a_former_file_is_kept() {
+    run_test(10, async |fixture| {
+        let [reader, writer] = [AUSTIN, MUNICH].map(|site| fixture.create_client(site));
+        run_script(&fixture, &writer, "", "write f").await;
+        fixture.cluster.wait_for_replication().await;
+        fixture.cluster.simulation.drop_wan_file_data();
+        run_script(&fixture, &writer, "", "chmod f 600").await;
+        run_script(&fixture, &reader, "", "mv f old; sleep 3; truncate f; sleep 3").await;
+        run_script(&fixture, &writer, "", "write f; sleep 3").await;
+        let user = reader.with_credentials(Credentials::new(1, 1, Vec::new()));
+        let file = user.get_incomplete_file(Inode::ROOT, b"f").await.unwrap().unwrap();
+        assert!(user.find_last_complete_version(&file).await.unwrap().is_none());
+        retire_munich(&fixture).await;
+        let attributes = reader.lookup(Inode::ROOT, b"f").await.unwrap();
+        assert_eq!((attributes.size, attributes.mode), (16_000, 0o600));
+    });
+}
+
+#[test]
 fn a_fragment_of_the_lost_version_does_not_replace_the_old_content() {
     let (old, first, large) = (generate_content("old"), generate_content("first"), generate_content("rest").repeat(8));
     let appended = [&first[..], &first].concat();

@@ -166,12 +166,6 @@ impl ChunkClient {
         self.replicas.get_site_usage().await
     }
 
-    /// Whether the disks that hold the last chunk of `manifest` are nearly full. False if it has no chunks.
-    pub async fn is_nearly_full(&self, manifest: &Manifest) -> bool {
-        let Some(entry) = manifest.get_root().last() else { return false };
-        self.replicas.is_nearly_full(&entry.chunk).await
-    }
-
     /// Reads `length` bytes at `offset`, or fewer at the end of the file.
     pub async fn read_range(
         self: &Rc<Self>,

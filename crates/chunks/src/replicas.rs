@@ -45,9 +45,6 @@ const HEDGE_DELAY: Duration = Duration::from_millis(300);
 const BLOCKING_VERIFICATION_BYTES: usize = 256 << 10;
 /// The calls in flight that repeat a slow read. When the reader's own link is the limit, all are slow.
 const MAX_HEDGE_COUNT: usize = 2;
-/// A disk is nearly full if it has less than this fraction free above its reserve, and less than [`MAX_HEADROOM_BYTES`].
-const HEADROOM_DIVISOR: u64 = 4;
-const MAX_HEADROOM_BYTES: u64 = 4 << 30;
 pub const RETRY_DELAY: Duration = Duration::from_millis(100);
 
 /// The site's nodes as one process sees them.
@@ -248,20 +245,6 @@ impl Replicas {
             }
         }
         total.ok_or(ChunkError::NoQuorum)
-    }
-
-    /// Whether a quorum of the replicas of `chunk` at this site report less free space than their headroom.
-    pub async fn is_nearly_full(&self, chunk: &ChunkId) -> bool {
-        let nodes = place_chunk(&self.membership, self.site, chunk);
-        let mut replies = FuturesUnordered::from_iter(nodes.map(|node| self.send_query(node, &Request::GetUsage)));
-        let mut low_count = 0;
-        while low_count < QUORUM && low_count + replies.len() >= QUORUM {
-            if let Some(Some((Reply::Usage(usage), _))) = replies.next().await {
-                let headroom_bytes = (usage.total_bytes / HEADROOM_DIVISOR).min(MAX_HEADROOM_BYTES);
-                low_count += usize::from(usage.available_bytes < headroom_bytes);
-            }
-        }
-        low_count >= QUORUM
     }
 
     /// Returns once the chunk is durable on a quorum of its replicas at this site.

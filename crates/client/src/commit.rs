@@ -18,7 +18,7 @@ use crate::dependencies::Trigger;
 use crate::error::expect_reply;
 use crate::file_state::{EditMark, FileState};
 use crate::revival::Revival;
-use crate::{AccessMask, ChunkError, Client, Error, Inode, NamespaceError, TimeUpdate};
+use crate::{AccessMask, Client, Error, Inode, NamespaceError, TimeUpdate};
 
 /// How long an edit can stay uncommitted while the site is available.
 const COMMIT_DELAY: Duration = Duration::from_secs(5);
@@ -122,13 +122,6 @@ impl Client {
     pub(crate) async fn flush_edits(&self, state: &FileState) -> Result<(Commit, Flush), Error> {
         let (mark, last_number) = (state.get_last_edit(), self.shared.files.get_last_number());
         let manifest = state.editor.flush().await?;
-        // A tombstone keeps its data while any site is cut off, and has no name by which a user could free that.
-        if state.is_unlinked.get()
-            && manifest.get_allocated_bytes() >= state.editor.get_base().get_allocated_bytes()
-            && Box::pin(self.shared.chunks.is_nearly_full(&manifest)).await
-        {
-            return Err(ChunkError::NoSpace.into());
-        }
         state.check_not_fenced()?;
         if state.has_abandoned_edits.get() {
             return Err(Error::Cancelled);

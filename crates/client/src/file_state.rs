@@ -76,7 +76,7 @@ pub(crate) struct FileState {
     pub executor_count: Cell<usize>,
     /// This site has removed the last name, as of the last reply.
     pub is_unlinked: Cell<bool>,
-    /// A commit has also found it purged. Edits are then visible only to the handles of this state.
+    /// A commit has also found it purged or anonymous. Edits are then visible only to the handles of this state.
     pub is_private: Cell<bool>,
     /// The base of the editor has edits that no version holds.
     pub has_edits_in_base: Cell<bool>,

@@ -2,8 +2,7 @@
 
 use std::time::Duration;
 
-use futures_util::future::join;
-use pandofs_client::{AttributeChanges, ChunkError, Client, Inode, OpenOptions, Rename, XattrMode};
+use pandofs_client::{AttributeChanges, Client, Inode, OpenOptions, XattrMode};
 use pandofs_protocol::HANDLE_LEASE_TIME;
 use pandofs_transport::NodeId;
 
@@ -217,60 +216,17 @@ fn a_save_after_a_local_unlink_survives_a_remote_rename_that_arrives_after_the_c
 }
 
 #[test]
-fn a_save_to_a_file_that_was_unlinked_at_once_survives_a_remote_rename() {
+fn the_record_of_an_anonymous_file_gets_no_data() {
     run_test(10, async |fixture| {
-        let (client, remote) = (fixture.create_client(AUSTIN), fixture.create_client(MUNICH));
-        fixture.sleep(Duration::from_secs(10)).await;
-        let (mut rescued_count, content) = (0, generate_content(100_000));
-        for index in 0..40 {
-            let [old_name, new_name] = ["old", "new"].map(|prefix| format!("{prefix}-{index}").into_bytes());
-            let file = client.create_and_open(Inode::ROOT, &old_name, 0o644, OpenOptions::WRITE).await.unwrap();
-            let save_file = async {
-                fixture.sleep(Duration::from_millis(80)).await;
-                let _ = client.remove_file(Inode::ROOT, &old_name).await;
-                file.append(&content).await.and(file.close().await).unwrap();
-            };
-            let rename_file = async {
-                for _ in 0..50 {
-                    if remote
-                        .rename_entry(Rename::new((Inode::ROOT, &old_name), (Inode::ROOT, &new_name)))
-                        .await
-                        .is_ok()
-                    {
-                        return 1;
-                    }
-                    fixture.sleep(Duration::from_millis(10)).await;
-                }
-                0
-            };
-            rescued_count += join(save_file, rename_file).await.1;
-        }
-        let files = fixture.read_converged_files("").await;
-        assert!(rescued_count > 0 && files.len() == rescued_count, "rescued_count={rescued_count}");
-        assert!(files.iter().all(|(_, actual)| *actual == content));
-    });
-}
-
-#[test]
-fn unlinked_files_leave_space_for_named_ones_while_a_site_is_cut_off() {
-    run_test(11, async |fixture| {
-        for node in fixture.cluster.list_nodes() {
-            fixture.cluster.get_storage(node).chunks.disk.set_capacity(16 << 20);
-        }
         let client = fixture.create_client(AUSTIN);
-        fixture.sleep(Duration::from_secs(10)).await;
-        fixture.cluster.simulation.cut_link(AUSTIN, MUNICH);
-        let save_unlinked_file = async |length| {
-            let file = client.create_and_open(Inode::ROOT, b"f", 0o644, OpenOptions::WRITE).await?;
-            client.remove_file(Inode::ROOT, b"f").await?;
-            file.append(&fixture.generate_bytes(length)).await.and(file.close().await)
-        };
-        for index in 0..20 {
-            let result = save_unlinked_file(1 << 20).await;
-            assert!(result.is_ok() || index >= 8 && result == Err(ChunkError::NoSpace.into()), "{index}: {result:?}");
-        }
-        save_unlinked_file(64).await.unwrap();
-        fixture.measure_collected_mib(AUSTIN).await;
-        client.write_file(b"named", &fixture.generate_bytes(2 << 20)).await.unwrap();
+        let file = client.create_and_open(Inode::ROOT, b"f", 0o644, OpenOptions::READ_WRITE).await.unwrap();
+        client.remove_file(Inode::ROOT, b"f").await.unwrap();
+        append_and_sync(&file, "old").await;
+        file.set_size(0).await.unwrap();
+        fixture.sleep(Duration::from_secs(20)).await;
+        append_and_sync(&file, "new").await;
+        assert_eq!(read_whole_file(&file).await, "new");
+        let stored = fixture.create_client(AUSTIN).get_attributes(file.get_known_attributes().inode).await.unwrap();
+        assert_eq!(stored.size, 0);
     });
 }

@@ -69,6 +69,10 @@ impl Leases {
         self.counts.by_inode.contains_key(&inode)
     }
 
+    pub fn is_shared(&self, inode: Inode) -> bool {
+        self.counts.by_inode.get(&inode).is_some_and(|&count| count > 1)
+    }
+
     /// Whether this topology leader has the complete set of each data shard.
     pub fn has_all_parent_leases(&self, store: &Store) -> bool {
         let leading_since = store.shards.get_leadership_start(ShardId::TOPOLOGY);
@@ -136,6 +140,15 @@ impl Leases {
 pub(crate) fn are_leases_restored(store: &Store, shard: ShardId) -> bool {
     let now = store.router.runtime.get_monotonic_time();
     store.shards.get_leadership_start(shard).is_some_and(|start| now >= start + RESTORATION_TIME)
+}
+
+/// Whether this node can still lack the lease of a handle that was opened at the timestamp `opened_at`.
+pub(crate) fn can_lack_lease(store: &Store, shard: ShardId, opened_at: u64) -> bool {
+    let (runtime, clock) = (&store.router.runtime, &store.router.clock);
+    let now = runtime.get_wall_time().max(clock.get_highest_timestamp());
+    let age = Duration::from_nanos(now.saturating_sub(opened_at));
+    let is_after_open = |start| start + age >= runtime.get_monotonic_time();
+    !are_leases_restored(store, shard) && store.shards.get_leadership_start(shard).is_none_or(is_after_open)
 }
 
 impl NamespaceService {

@@ -1,6 +1,7 @@
 //! Calls that give a file content: its creation, and the commit of a new version.
 
 use std::ops::ControlFlow;
+use std::time::Duration;
 
 use bytes::Bytes;
 use pandofs_chunks::{ChunkEpochs, Manifest};
@@ -17,6 +18,8 @@ use pandofs_transport::{ShardId, SiteId};
 
 use super::attributes::{append_file_change, append_file_update, take_file};
 use super::{CallResult, Mutation};
+use crate::collection::leases::can_lack_lease;
+use crate::file::File;
 use crate::file_locks::FileLocks;
 use crate::lineage::Lineage;
 use crate::permissions::{User, resolve_time};
@@ -25,6 +28,9 @@ use crate::truncation::TruncationMark;
 
 /// No site has this origin.
 const NO_VERSION: VersionId = VersionId { time: 0, origin: SiteId(u16::MAX), sequence: 0 };
+
+/// A file that has had its name for longer can have been renamed by another site, which keeps it.
+const MAX_ANONYMOUS_NAME_TIME: Duration = Duration::from_millis(100);
 
 /// A commit that can take effect.
 pub(super) struct CheckedCommit {
@@ -134,6 +140,19 @@ impl Mutation<'_, '_> {
         })
     }
 
+    /// Whether the deleted `file` has lost its name at once, has never had content, and no other client can have it open. Its
+    /// tombstone would keep the data of a temporary file for as long as any site is cut off.
+    fn is_anonymous(&self, file: &File) -> bool {
+        let (version, home) = (file.get_version(), self.state.shards.get_home_shard(file.inode));
+        let unlink_deadline = version.timestamp.time.saturating_add(MAX_ANONYMOUS_NAME_TIME.as_nanos() as u64);
+        let last_unlink = file.record.tombstones.iter().map(|each| each.removed_at.time).max();
+        version.content.size == 0
+            && version.copy_inode.is_none()
+            && last_unlink.is_some_and(|time| time < unlink_deadline)
+            && !self.state.leases.borrow().is_shared(file.inode)
+            && !can_lack_lease(&self.service.store, home, version.timestamp.time)
+    }
+
     /// The write has observed all unlinks of its deleted file, so it changes no name, and needs no planner.
     fn plan_unlinked_write(&mut self, call: &Call) -> CallResult<Plan> {
         let Call::WriteFile { inode, base, content, mtime, copy_inode, attributes } = call.clone() else {
@@ -239,7 +258,11 @@ impl Mutation<'_, '_> {
         }
         user.check_handle_access(commit.inode, file.get_ownership(), AccessMask::WRITE)?;
         let deletion = file.record.is_deleted().then(|| file.load_location(site, source)).transpose()?;
-        // Another client can read a commit to a file that this site has unlinked, or a rename can keep it.
+        if let Some(location) = deletion.clone().filter(|location| location.is_local_unlink && self.is_anonymous(&file))
+        {
+            return Ok(ControlFlow::Break(CommitOutcome::Deleted(location)));
+        }
+        // Another client can read a commit to any other file that this site has unlinked, or a rename can keep it.
         let deletion = deletion.filter(|location| !location.is_local_unlink);
         let source = &mut (&mut *self.transaction, self.state.shards.get_home_shard(commit.inode));
         let successor = file.find_successor(commit.base, &lineage, commit.rebase_on_remote, source)?;

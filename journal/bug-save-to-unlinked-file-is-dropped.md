@@ -23,6 +23,8 @@ Found by model testers, as two leads.
   data also crossed the WAN. So it was undone.
 - **Failed fourth.** The exception applied only on nearly full disks, or if the last ended generation was 5 s old. Those three cases passed, but
   8 of 25 renamed files were still empty without a partition, on a busy machine, and 25 of 25 while a third site was cut off.
+- **Not tried.** Committing it, but neither fetching the version nor counting it as lag until a merge gives the file a name. The disks of its
+  own site would still fill in a partition.
 - **Cost.** Any other unlinked file costs as much as a named one: it is committed and replicated, and its `close` can fail.
 - **Test.** `a_save_after_a_local_unlink_survives_a_remote_rename_that_arrives_after_the_close`,
   `a_reader_that_has_just_opened_a_cached_file_sees_the_appends_after_its_unlink`, `writer_of_unlinked_file_misses_save.py`.

@@ -10,6 +10,8 @@ count as freeable either, so the site judged that freeing the deleted file could
 **Fix.** Earlier versions are no fallback once the site holds a later one of the file or path that is no fragment (`content_collector/superseded.rs`).
 That alone left a site on a slow link full of abandoned transfers. So it also frees the incomplete versions that all shards have passed.
 
+The first version took a fragment for whole if its next commit only updated a header. One with at most half of the file's greatest size now stays a fragment.
+
 Rejected on paper: freeing every incomplete version. A running transfer would lose its first chunks and still succeed, and so would a `sync`.
 
 **Cost.** A round of a full site probes the earlier versions of its incomplete files. Retirement cannot save a superseded version that such a site has freed.

@@ -413,6 +413,9 @@ fn a_full_site_keeps_the_newest_whole_version_beside_the_fragments_of_a_rewrite(
                 }
                 file.append(&fixture.generate_bytes(byte_count)).await.unwrap();
                 file.sync().await.unwrap();
+                // The update of a header does not enlarge the fragment.
+                file.write_at(0, &fixture.generate_bytes(100)).await.unwrap();
+                file.sync().await.unwrap();
             }
             fixture.set_capacity(MUNICH, 6 << 20);
             let (munich, content) = (fixture.create_client(MUNICH), fixture.generate_bytes(MIB));

@@ -38,14 +38,18 @@ impl FileHistory {
     /// Each once, from the newest. `displaced` must be sorted.
     fn list_final_versions(&self) -> Vec<&DisplacedContent> {
         let (mut next_versions, mut versions) = (Vec::from_iter(&self.current), Vec::new());
+        let manifests = self.displaced.iter().map(|version| &version.manifest).chain(&self.current);
+        let max_bytes = manifests.map(Manifest::get_allocated_bytes).max().unwrap_or(0);
         for version in self.displaced.iter().rev() {
             let manifest = &version.manifest;
             // A rename displaces a version that stays current.
             if next_versions.contains(&manifest) {
                 continue;
             }
+            // A rewrite need not grow with each commit, as when it updates a header.
+            let byte_count = manifest.get_allocated_bytes();
             let can_continue = |next: &&Manifest| {
-                next.get_allocated_bytes() > manifest.get_allocated_bytes()
+                (next.get_allocated_bytes() > byte_count || 2 * byte_count <= max_bytes)
                     && next.shares_content(manifest) != Some(false)
             };
             if !next_versions.iter().any(can_continue) {

@@ -26,6 +26,8 @@ use crate::get_node_status;
 const MOVE_INTERVAL: Duration = Duration::from_millis(200);
 const STATUS_TIMEOUT: Duration = Duration::from_secs(1);
 const COMMIT_TIMEOUT: Duration = Duration::from_secs(2);
+/// How long a node counts as recently full.
+const FULL_DISK_BACKOFF: Duration = Duration::from_secs(3600);
 
 #[derive(Clone, Debug)]
 pub struct BalancerOptions {
@@ -99,17 +101,24 @@ impl Balancer {
     async fn run_rounds(self: Rc<Self>) {
         // By node index. Only the time during which this node led and ran counts.
         let mut silences = Vec::new();
+        // By node index, the last time at which the disk was full.
+        let mut full_times = Vec::new();
         loop {
             let map = self.router.membership.get_map(self.site);
             let interval = if map.is_settled() { map.get_poll_interval() } else { MOVE_INTERVAL };
             self.router.runtime.sleep(interval).await;
-            if self.run_round(&mut silences, interval).await.is_err() {
+            if self.run_round(&mut silences, &mut full_times, interval).await.is_err() {
                 silences.clear();
             }
         }
     }
 
-    async fn run_round(&self, silences: &mut Vec<Duration>, interval: Duration) -> Result<(), RouteError> {
+    async fn run_round(
+        &self,
+        silences: &mut Vec<Duration>,
+        full_times: &mut Vec<Option<Duration>>,
+        interval: Duration,
+    ) -> Result<(), RouteError> {
         let map = self.read_map().await?;
         let start = self.router.runtime.get_monotonic_time();
         let statuses = join_all((0..).zip(&map.nodes).map(async |(index, record)| {
@@ -119,12 +128,17 @@ impl Balancer {
         .await;
         let elapsed = interval + STATUS_TIMEOUT.min(self.router.runtime.get_monotonic_time() - start);
         silences.resize(map.nodes.len(), Duration::ZERO);
-        let observations = statuses.into_iter().zip(silences).map(|(status, silence)| {
+        full_times.resize(map.nodes.len(), None);
+        let observations = statuses.into_iter().zip(silences).zip(full_times).map(|((status, silence), full_time)| {
+            if status.as_ref().is_some_and(|status| status.consensus.is_disk_full) {
+                *full_time = Some(start);
+            }
             *silence = if status.is_some() { Duration::ZERO } else { *silence + elapsed };
             Observation {
                 is_disk_failing: status.as_ref().is_some_and(|status| !status.disk_health.failures.is_empty()),
                 status: status.map(|status| status.consensus),
                 has_timed_out: *silence >= self.options.dead_node_timeout,
+                was_recently_full: full_time.is_some_and(|time| start < time + FULL_DISK_BACKOFF),
             }
         });
         let planned = plan_map(&self.router.layout, &map, &Vec::from_iter(observations), self.options.max_move_count);

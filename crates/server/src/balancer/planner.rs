@@ -14,6 +14,8 @@ pub struct Observation {
     pub status: Option<ConsensusStatus>,
     pub is_disk_failing: bool,
     pub has_timed_out: bool,
+    /// The node can have space only because a replica has left it, so it gets none for an even load.
+    pub was_recently_full: bool,
 }
 
 struct Planner<'a> {
@@ -192,13 +194,17 @@ impl Planner<'_> {
         }
         let loads = self.compute_planned_loads();
         let get_load = |index: u16| loads[usize::from(index)];
+        let was_recently_full = |index: u16| self.observations[usize::from(index)].was_recently_full;
         let mut candidates = Vec::new();
         for shard in self.layout.list_shards() {
             let placement = self.map.get_placement(shard);
             if move_counts[usize::from(self.is_out_of_space(placement))] >= max_move_count {
                 continue;
             }
-            let Some(target) = self.list_targets(placement).min_by_key(|&index| get_load(index)) else { continue };
+            let targets = self.list_targets(placement);
+            let Some(target) = targets.min_by_key(|&index| (was_recently_full(index), get_load(index))) else {
+                continue;
+            };
             let ranks = (0..REPLICA_COUNT)
                 .filter(|&rank| placement.replica_move.is_none() && self.are_others_voters(shard, rank));
             for rank in ranks {
@@ -208,6 +214,7 @@ impl Planner<'_> {
                 if state != NodeState::Active
                     || is_out_of_space
                     || (get_load(source) > get_load(target) + self.layout.get_shard_weight(shard)
+                        && !was_recently_full(target)
                         && self.is_voter(source, shard))
                 {
                     let urgency =

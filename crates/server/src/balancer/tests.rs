@@ -43,7 +43,12 @@ fn observe_node(map: &SiteMap, node_index: u16, is_dead: bool) -> Observation {
         })
     });
     let status = ConsensusStatus { groups: groups.collect(), sessions: vec![0], ..ConsensusStatus::default() };
-    Observation { status: (!is_dead).then_some(status), is_disk_failing: false, has_timed_out: is_dead }
+    Observation {
+        status: (!is_dead).then_some(status),
+        is_disk_failing: false,
+        has_timed_out: is_dead,
+        was_recently_full: false,
+    }
 }
 
 fn run_until_stable(mut map: SiteMap, dead_indexes: &[u16]) -> SiteMap {
@@ -183,6 +188,17 @@ fn the_move_of_a_shard_without_space_leaves_room_for_a_rebuild() {
     let find_source = |placement: &Placement| Some(placement.replicas[placement.replica_move?.get_rank()].node_index);
     assert_eq!(planned.placements.iter().filter(|placement| find_source(placement) == Some(dead_index)).count(), 1);
     assert_eq!(planned.count_moves(), 2);
+}
+
+#[test]
+fn a_recently_full_node_receives_a_rebuilt_replica_but_none_for_an_even_load() {
+    let map = apply_change(&create_map(3), &create_addition(3), None).unwrap();
+    for is_node_dead in [false, true] {
+        let mut observations =
+            Vec::from_iter((0..4).map(|index| observe_node(&map, index, is_node_dead && index == 1)));
+        observations[3].was_recently_full = true;
+        assert_eq!(plan_map(&create_layout(3), &map, &observations, 1).count_moves(), usize::from(is_node_dead));
+    }
 }
 
 #[test]

@@ -20,7 +20,8 @@ in the cluster directory, and one that finds the record but no log does not coun
 the log, so a start that failed in between counted as an emptying. A model tester found that, and the log directory is now created first (`failed_first_start_holds_writes`).
 
 At first one replica without a record made the site count as new, although the two others knew better (`partly_reinstalled_site_forks_history`). A founder now
-asks all three.
+asks all three. A model tester showed that it also took the answer of a node that had replaced the emptied one (`moved_replica_makes_emptied_site_new`), so only
+the first holders count.
 
 **Remains.** Three machines that have all lost that record too, or could not write it, have the files of a first start (`reinstalled_site_forks_history`, expected to
 fail). They must act as they did then, because any two new sites are documented to exchange writes. Requiring the answer of one fixed site would be safe, but

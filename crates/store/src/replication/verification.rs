@@ -159,7 +159,10 @@ impl Replication {
             let (router, site) = (&self.shards.router, self.shards.site);
             let answers =
                 (0..REPLICA_COUNT).map(|index| ask_replica(router, site, index, Request::IsOnFirstDisk, CALL_TIMEOUT));
-            self.verification.is_founder.set(!join_all(answers).await.contains(&false));
+            let are_disks_new = !join_all(answers).await.contains(&false);
+            // A later holder of a rank knows nothing of the time before the founding.
+            let generation = router.membership.get_map(site).get_placement(ShardId::TOPOLOGY).get_generation();
+            self.verification.is_founder.set(are_disks_new && generation == 0);
         }
     }
 

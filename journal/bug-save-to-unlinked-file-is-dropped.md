@@ -19,8 +19,8 @@ Found by model testers, as two leads.
   `the_record_of_an_anonymous_file_gets_no_data`).
 - **Failed third.** `1ad01fdc` committed it, and refused the saves of unlinked files on nearly full disks. That closed the race. But a model
   tester showed that the refusal failed SQLite and the calls of all users (`nearly_full_site_refuses_small_temporary_files.py`,
-  `deleted_log_blocks_nearly_full_mount.py`), and that a smaller peer filled anyway (`scratch_files_fill_connected_peer.py`). All temporary
-  data also crossed the WAN. So it was undone.
+  `deleted_log_blocks_nearly_full_mount.py`), and that a smaller peer filled anyway (`scratch_files_fill_connected_peer.py`). Temporary
+  data also crossed the WAN while a third site was cut off (`scratch_files_fill_link_beside_cut_off_site.py`). So it was undone.
 - **Failed fourth.** The exception applied only on nearly full disks, or if the last ended generation was 5 s old. Those three cases passed, but
   8 of 25 renamed files were still empty without a partition, on a busy machine, and 25 of 25 while a third site was cut off.
 - **Not tried.** Committing it, but neither fetching the version nor counting it as lag until a merge gives the file a name. The disks of its

@@ -231,7 +231,6 @@ impl Client {
         };
         for (state, unresolved) in &mut members {
             self.send_member_commit(state, unresolved).await?;
-            self.leave_replaced_base(state).await?;
         }
         if let Some(state) = self.wait_for_appends(barrier.trigger, group).await {
             state.origins.is_stalled.set(true);
@@ -290,21 +289,6 @@ impl Client {
             join_all(others.iter_mut().map(|(state, unresolved)| self.send_member_commit(state, unresolved))).await;
         let is_saved = others.into_iter().try_fold(first?, |is_saved, result| result.map(|other| is_saved && other))?;
         Ok(if is_saved { Attempt::Saved } else { Attempt::Refused })
-    }
-
-    /// Rebases `state` like a stale commit, before its flush waits for another site's data that this site has replaced.
-    async fn leave_replaced_base(&self, state: &Rc<FileState>) -> Result<(), Error> {
-        let (editor, is_remote) = (&state.editor, state.get_base_version().origin != self.get_site());
-        let keeps_base = state.is_savable() && !editor.is_base_cleared() && !state.has_edits_in_base.get();
-        if !(is_remote && keeps_base && editor.may_lack_chunks()) {
-            return Ok(());
-        }
-        let result = match self.fetch_successor(state, false).await {
-            Ok(Some(file)) => self.rebase_state(state, file.attributes, file.content).await,
-            result => result.map(drop),
-        };
-        // The commit reports any other error.
-        result.or_else(|error| if is_transient(error) { Err(error) } else { Ok(()) })
     }
 
     async fn send_member_commit(

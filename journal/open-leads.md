@@ -15,3 +15,6 @@ Model testers noted these from reading the code, or saw them once. Each still ha
 | A retirement that stopped in its first phase is not finished by that of another site | In three runs, `status` named it, and naming both sites finished it, as the runbook says |
 | A file that replaced one link of a file that a survivor edited becomes empty | Only if the survivor overwrote the content concurrently, which is documented. Its edit survives |
 | Mounts | Ruled out: a paused mount discards edits, but reports success. 120 files had unsaved edits (new, truncated, appended, overwritten, mapped, locked) in a pause of 12 s and one of 18 s, while a second mount read, appended, truncated or locked them. The mount logged 12 and 17 discards, and each `fsync` and `close` of as many files gave `EIO` |
+| A restarted replica lacks the verification of its site for about 100 ms | A model fixer made 12 rolling restarts, paced only by `ok-to-stop`, beside a cut-off site. No write was held. A missing verification only holds writes back |
+| An empty prepared transaction stalls path queries | Only read by a model fixer. It stays prepared only while its other shard has no leader, like any `mkdir`, and a path query needs all shards anyway |
+| A union's restriction outlasts a widening `chmod` | A model fixer reproduced it with four sites, but only if one showed the restricted union without having seen the `chmod`, and the restricting member then left. `docs/semantics.md` says so, all sites agreed, and a second `chmod` ended it |

@@ -17,4 +17,7 @@ topology replica still adopts such a copy before it founds a site.
 stops until their nodes restart (`peers_keep_later_map_of_restored_site`, expected to fail). A rolling restart resumed it, and nothing was lost. Accepting an older map
 when no known node answers was rejected: the same rule would accept the map of removed founders.
 
+A model tester showed that an added node which keeps its disk passes the later map on too (`restored_site_adopts_map_of_added_node`, expected to fail). No fix was
+built: the restored nodes then have the disks and answers of nodes that were replaced while they were down, which must adopt that map.
+
 **Test.** The case `restored_site_adopts_later_map`, and `a_node_finds_an_added_node_through_another_site_but_adopts_only_the_map_of_its_own`.

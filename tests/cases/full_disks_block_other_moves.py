@@ -1,14 +1,26 @@
 #!/usr/bin/env python3
 """In a site of six, another program fills the disks of austin-3 and austin-4 completely.
 austin-1, which shares no shard with a full node, is drained. Control: the disks are not filled.
-Right outcome: the first replicas of austin-1 have moved within 30 s."""
+Right outcome: all initial replicas of austin-1 have moved within 30 s."""
 
 import os
 import subprocess
 import time
 from pathlib import Path
 
-from common import IS_CONTROL, MIB, Cluster, Result, limit_disks, run_case, run_command, wait_until
+from common import (
+    IS_CONTROL,
+    MIB,
+    Cluster,
+    MissingRequirementError,
+    Result,
+    limit_disks,
+    run_case,
+    run_command,
+    wait_until,
+)
+
+SETTLED_REPLICA_COUNT = 21
 
 
 def check_moves(work_directory: Path) -> Result:
@@ -32,6 +44,8 @@ def check_moves(work_directory: Path) -> Result:
     time.sleep(8)
     # The node can have become the target of a shard that has no quorum, and so cannot move again.
     blocked_count = count_replicas()[1] - initial_count
+    if not IS_CONTROL and sum(count_replicas()) < SETTLED_REPLICA_COUNT + 2:
+        raise MissingRequirementError("fewer than two moves are stuck, so the trigger is missing")
     cluster.run_admin("node drain", "austin-1", "--timeout", 1, check=False)
     started_at = time.monotonic()
     is_rebuilt = wait_until(lambda: count_replicas()[1] <= blocked_count, 30)

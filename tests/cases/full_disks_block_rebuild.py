@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """In a site of nine, another program fills the disks of austin-6 and austin-8 completely.
 austin-5, which shares no shard with a full node, dies (DRAIN=1: is drained). Control: the disks are not filled.
-Right outcome: the first replicas of austin-5 are rebuilt within 30 s, with dead_node_seconds = 5."""
+Right outcome: all initial replicas of austin-5 are rebuilt within 30 s, with dead_node_seconds = 5."""
 
 import os
 import re
@@ -9,7 +9,9 @@ import subprocess
 import time
 from pathlib import Path
 
-from common import IS_CONTROL, Cluster, Result, limit_disks, run_case, run_command, wait_until
+from common import IS_CONTROL, Cluster, MissingRequirementError, Result, limit_disks, run_case, run_command, wait_until
+
+SETTLED_REPLICA_COUNT = 21
 
 
 def check_moves(work_directory: Path) -> Result:
@@ -34,6 +36,8 @@ def check_moves(work_directory: Path) -> Result:
     time.sleep(8)
     # The node can have become the target of a shard that has no quorum, and so cannot move again.
     blocked_count = count_replicas()[5] - initial_count
+    if not IS_CONTROL and sum(count_replicas()) < SETTLED_REPLICA_COUNT + 2:
+        raise MissingRequirementError("fewer than two moves are stuck, so the trigger is missing")
     if os.environ.get("DRAIN"):
         cluster.run_admin("node drain", "austin-5", "--timeout", 1, check=False)
     else:

@@ -33,7 +33,7 @@ const FULL_DISK_BACKOFF: Duration = Duration::from_secs(3600);
 pub struct BalancerOptions {
     /// How long a node may be unreachable before its replicas and chunks are rebuilt elsewhere.
     pub dead_node_timeout: Duration,
-    /// The limit on the shards of a site that move at one time. Those without space have a second one.
+    /// The limit on the shards of a site that move at one time. Those that may lack a quorum have a second one.
     pub max_move_count: usize,
 }
 

@@ -81,6 +81,11 @@ impl Planner<'_> {
     }
 
     /// A predecessor counts, so this holds until the end of a move.
+    fn may_lack_quorum(&self, placement: &Placement) -> bool {
+        let is_impaired = |&index: &u16| self.find_status(index).is_none_or(|status| status.is_disk_full);
+        placement.list_nodes().filter(is_impaired).count() > REPLICA_COUNT / 2
+    }
+
     fn is_out_of_space(&self, placement: &Placement) -> bool {
         placement.list_nodes().filter(|&index| self.is_disk_full(index)).count() > REPLICA_COUNT / 2
     }
@@ -186,11 +191,11 @@ impl Planner<'_> {
     /// Starts the most urgent move: off a dead node, off a full disk of a shard without space, off a draining node, or off
     /// the most loaded one. Returns false if none helps.
     ///
-    /// A shard without space can lack the quorum to end its move, so those shards have `max_move_count` to themselves.
+    /// A shard with two full or silent nodes can lack the quorum to end its move, so those shards have `max_move_count` to themselves.
     fn start_move(&mut self, max_move_count: usize) -> bool {
         let mut move_counts = [0; 2];
         for placement in self.map.placements.iter().filter(|placement| placement.replica_move.is_some()) {
-            move_counts[usize::from(self.is_out_of_space(placement))] += 1;
+            move_counts[usize::from(self.may_lack_quorum(placement))] += 1;
         }
         let loads = self.compute_planned_loads();
         let get_load = |index: u16| loads[usize::from(index)];
@@ -198,7 +203,7 @@ impl Planner<'_> {
         let mut candidates = Vec::new();
         for shard in self.layout.list_shards() {
             let placement = self.map.get_placement(shard);
-            if move_counts[usize::from(self.is_out_of_space(placement))] >= max_move_count {
+            if move_counts[usize::from(self.may_lack_quorum(placement))] >= max_move_count {
                 continue;
             }
             let targets = self.list_targets(placement);

@@ -191,6 +191,17 @@ fn the_move_of_a_shard_without_space_leaves_room_for_a_rebuild() {
 }
 
 #[test]
+fn the_move_of_a_shard_with_a_full_and_a_dead_node_leaves_room_for_a_rebuild() {
+    let mut map = create_map(9);
+    let nodes = Vec::from_iter(map.placements[1].list_nodes());
+    let node_index = (0..9).find(|index| !nodes.contains(index)).unwrap();
+    map.placements[1].replica_move = Some(ReplicaMove::Learning { rank: 0, node_index });
+    let mut observations = Vec::from_iter((0..9).map(|index| observe_node(&map, index, index == nodes[0])));
+    observations[usize::from(nodes[1])].status.as_mut().unwrap().is_disk_full = true;
+    assert_eq!(plan_map(&create_layout(9), &map, &observations, 1).count_moves(), 2);
+}
+
+#[test]
 fn a_recently_full_node_receives_a_rebuilt_replica_but_none_for_an_even_load() {
     let map = apply_change(&create_map(3), &create_addition(3), None).unwrap();
     for is_node_dead in [false, true] {

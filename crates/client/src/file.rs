@@ -349,15 +349,17 @@ impl File {
 
     /// Like [`Self::read_at`]. If `fills_cache` is set, the result replaces what the attached cache has in that range.
     pub async fn read_bytes(&self, offset: u64, length: usize, fills_cache: bool) -> Result<Bytes, Error> {
-        self.prepare_read(offset, length, fills_cache).await?.await
+        self.prepare_read(offset, length, fills_cache, false).await?.await
     }
 
     /// The first step of [`Self::read_bytes`], which can commit. Its result only waits for data, and so may be dropped.
+    /// If `may_be_store` is set, the application need not see the bytes.
     pub async fn prepare_read(
         &self,
         offset: u64,
         length: usize,
         fills_cache: bool,
+        may_be_store: bool,
     ) -> Result<impl Future<Output = Result<Bytes, Error>>, Error> {
         if !self.is_readable() {
             return Err(Error::WrongAccessMode);
@@ -365,7 +367,11 @@ impl File {
         let caller = self.get_caller();
         self.state.check_not_fenced()?;
         self.refresh_if_outdated().await?;
-        self.record_read();
+        if may_be_store {
+            self.record_access(false)
+        } else {
+            self.record_read()
+        }
         let range = offset.min(self.get_size())..offset.saturating_add(length as u64).min(self.get_size());
         let earlier = (fills_cache && self.state.editor.has_append()).then(|| self.state.editor.take_snapshot(&range));
         let commit = self.state.pages.reads.running_commits.clone();

@@ -211,6 +211,10 @@ impl Context {
             return Err(error);
         }
         let fills_cache = !file.is_direct && flags.0 & libc::O_DIRECT == 0;
+        // The `read` of a traceable thread has been recorded with its request for the attributes, so this can be a page fault.
+        let may_be_store = fills_cache
+            && self.use_file(file).awaits_locked_read()
+            && SystemCall::read_text(&self.mount, self.thread_id).await.is_some();
         if range.end > file.node.cached_write_offset.get() {
             drop(file.node.cached_write_lock.lock().await);
         }
@@ -222,8 +226,11 @@ impl Context {
                 file.node.failed_page.set(Some((offset, error, runtime.get_monotonic_time())));
             }
         };
-        let read =
-            self.use_file(file).prepare_read(offset, length as usize, fills_cache).await.inspect_err(record_failure)?;
+        let read = self
+            .use_file(file)
+            .prepare_read(offset, length as usize, fills_cache, may_be_store)
+            .await
+            .inspect_err(record_failure)?;
         let fetch = async {
             let data = read.await.inspect_err(record_failure)?;
             file.node.has_pages.set(true);

@@ -36,14 +36,19 @@ impl SystemCall {
     pub async fn read(mount: &MountState, thread_id: u32) -> Option<Self> {
         let runtime = mount.client.get_runtime();
         for _ in 0..MAX_ATTEMPT_COUNT {
-            let path = (thread_id != 0).then(|| format!("/proc/{thread_id}/syscall"))?.into();
-            let text = mount.system_call_reader.parse_file(runtime, path, str::to_owned).await?;
+            let text = Self::read_text(mount, thread_id).await?;
             if !text.starts_with("running") {
                 return Self::parse(&text);
             }
             runtime.sleep(POLL_INTERVAL).await;
         }
         None
+    }
+
+    /// `None` if this process may not trace `thread_id`.
+    pub async fn read_text(mount: &MountState, thread_id: u32) -> Option<String> {
+        let path = (thread_id != 0).then(|| format!("/proc/{thread_id}/syscall"))?.into();
+        mount.system_call_reader.parse_file(mount.client.get_runtime(), path, str::to_owned).await
     }
 
     pub fn is_read(&self) -> bool {

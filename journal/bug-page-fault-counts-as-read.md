@@ -1,4 +1,4 @@
-# A store under a lock replaced a remote version that it had not read
+# A store under a lock replaced a remote version that it had not read (partly open)
 
 Found by a model tester.
 
@@ -9,4 +9,4 @@ Found by a model tester.
 - **Cost.** A handle that has been used without a lock, and then reads only through a mapping, leaves a conflict copy of each remote version that it
   overwrites. Its page faults under a lock read `/proc`.
 - **Limit.** If the mount may not trace the thread, a page fault still counts. Otherwise no read would, and SQLite would leave conflict copies.
-- **Test.** `locked_store_drops_unread_version.py`.
+- **Test.** `locked_store_drops_unread_version.py`. `locked_store_outside_pid_namespace.py` is expected to fail.

@@ -27,3 +27,16 @@ A later measurement of `e0f8f6c`, made in the same way:
 
 Untar now takes a quarter longer, and a write a fifth. The probable causes are the truncation mark of each new file, and the
 read of `/proc` for each write. These mounts do not squash root, so they do not show the cost of F53's fix.
+
+And of `0784139`:
+
+| Measure | 0.2.0 | `0784139` |
+|---|---|---|
+| CPU µs per metadata call | 807, 798, 808 | 833, 841, 828 |
+| Median latency in ms | 3.6, 3.7, 3.5 | 3.5, 3.9, 3.4 |
+| Untar, in s | 11.7, 12.1, 11.0 | 14.0, 15.7, 12.9 |
+| Write and `fsync`, in s | 1.33, 1.27, 1.19 | 1.41, 1.62, 1.49 |
+| First read, in s | 0.32, 0.32, 0.32 | 0.61, 0.68, 0.60 |
+| Cached read, in s | 0.097, 0.102, 0.094 | 0.096, 0.097, 0.095 |
+
+The fixes since `e0f8f6c` add no cost that these runs can show.

@@ -19,6 +19,7 @@ use pandofs_transport::ShardId;
 
 use super::QueryResult;
 use super::peer::PeerRequest;
+use crate::locks::get_header_lock;
 use crate::name_groups::GroupReader;
 use crate::permissions::User;
 use crate::rows::{Header, RowKey, decode_entry_row, ranges, read_entry_hash};
@@ -108,10 +109,14 @@ impl NamespaceService {
             let (union, is_split) = get_layout();
             let members = union.as_ref().map_or(slice::from_ref(&directory), |union| &union.members);
             let parts = self.create_member_snapshots(home, members, is_split).await?;
-            if get_layout() == (union, is_split) {
+            // The snapshots wait only for writers of their ranges, which do not contain the `Union` row. A prepared merge
+            // that changes it can be visible already, on another shard or through an earlier leader.
+            let result = self.store.reads.wait_for_prepared_holders(home, get_header_lock(directory)).await;
+            if result.is_ok() && get_layout() == (union, is_split) {
                 return Ok(parts);
             }
             self.close_parts(&parts).await;
+            result?;
         }
     }
 

@@ -7,10 +7,10 @@ use futures_util::future::{join, join_all};
 use pandofs_protocol::{Inode, ShardMap};
 use pandofs_runtime_sim::Simulation;
 use pandofs_server::{NodeOptions, SimulatedCluster};
-use pandofs_transport::{Layout, NodeId, SiteId};
+use pandofs_transport::{Layout, NodeId, ShardId, SiteId};
 
 use crate::session::Session;
-use crate::start_cluster;
+use crate::{isolate_sites, start_cluster};
 
 const ROOT: Inode = Inode::ROOT;
 const MAX_LATENCY: Duration = Duration::from_secs(2);
@@ -75,5 +75,45 @@ fn listing_does_not_wait_for_an_unrelated_transaction_without_a_quorum() {
             runtime.run_with_timeout(MAX_LATENCY, session.list_directory(available[0])).await.unwrap().unwrap().len(),
             1
         );
+    });
+}
+
+/// The merge that unites two directories writes no row in the partition of the older one. A new leader inherits that
+/// merge as prepared if the previous one has applied it, and was killed before it logged the outcome.
+#[test]
+fn listing_waits_for_a_prepared_merge_that_unites_its_directory() {
+    Simulation::run(3, async |simulation| {
+        let layout = Layout::create_uniform(&["p", "q"], 5, 6);
+        let cluster = SimulatedCluster::start(simulation, layout, NodeOptions::default()).await;
+        let [local, remote] = [0, 1].map(|site_index| Session::open(&cluster, site_index));
+        simulation.sleep(Duration::from_secs(1)).await;
+        isolate_sites(simulation);
+        let topology_leader = cluster.find_leader(SiteId(0), ShardId::TOPOLOGY).await.unwrap();
+        let mut candidates = Vec::new();
+        for name in (0..30).map(|index| index.to_string()) {
+            let directory = local.make_directory(ROOT, &name).await.unwrap();
+            let home = ShardMap::new(&cluster.layout).get_home_shard(directory);
+            if !cluster.administrator.list_replicas(SiteId(0), home).contains(&topology_leader) {
+                candidates.push((name, directory, cluster.find_leader(SiteId(0), home).await.unwrap()));
+            }
+        }
+        let (name, directory, home_leader) = candidates.swap_remove(0);
+        remote.create_file(remote.make_directory(ROOT, &name).await.unwrap(), "file", "").await.unwrap();
+        simulation.heal_network();
+        while local.look_up(directory, "file").await.is_err() {}
+
+        // The next leader of the home shard asks `topology_leader` for the outcome, and waits for a timeout.
+        cluster.kill_node(home_leader);
+        simulation.isolate_node(topology_leader);
+        let heal_network = async {
+            simulation.sleep(Duration::from_secs(5)).await;
+            simulation.heal_network();
+        };
+        let check_listing = async |index: u32| {
+            simulation.sleep(index * Duration::from_millis(50)).await;
+            let entries = Session::open(&cluster, 0).list_directory(directory).await.unwrap();
+            assert_eq!(Vec::from_iter(entries.into_iter().map(|entry| entry.name)), ["file"], "listing {index}");
+        };
+        join(join_all((0..60).map(check_listing)), heal_network).await;
     });
 }

@@ -88,6 +88,14 @@ impl Reads {
         wait_for_prepared(&leader, leader.list_prepared()).await
     }
 
+    /// Waits for the prepared transactions that hold `lock` exclusively on `shard`. It does not confirm the leadership, so
+    /// call it after a read that has.
+    pub async fn wait_for_prepared_holders(&self, shard: ShardId, lock: LockId) -> Result<(), StoreError> {
+        let leader = self.shards.get_leader(shard)?;
+        let holders = leader.list_prepared_holders(lock, LockMode::Exclusive);
+        if holders.is_empty() { Ok(()) } else { wait_for_prepared(&leader, holders).await }
+    }
+
     /// Runs `body` once and at once. That is linearizable if the client has asked for it within a lease of `session`.
     /// Returns `None` if this leader does not know `session`, or if `body` has read a row that is being changed.
     pub fn read_under_lease<T>(

@@ -15,6 +15,8 @@ Found by a model tester.
   Only the reply to a change of attributes is exempt, because that holds the lock of the file. A read now waits while a walker calls `chown(-1, -1)`, which reaches no node.
   That left 12 of 136 reads wrong: those that were already running. Making their short pages wait too did not help, because the appender holds the lock of the file and waits for the last page.
   That page now fails after 0.1 s. None of 1,208 reads then had zeros. Direct I/O would avoid it all, but the kernel then refuses `MAP_SHARED` on the handle.
+- **Regressions.** A model tester found that a much later read failed while the root was locked, and that a read and an `lseek` waited 1 s for each other. The walker now starts at once,
+  and a read that waits for it delays no move. `locked_root_fails_read_of_rotated_log` and `seek_and_read_wait_for_each_other` show them.
 - **Open.** Such a read ends early, or gives `EIO` if it started in that page: 16 of 1,095 reads of a follower did, beside five truncations a second, where 141 of 1,484 had zeros before.
   Zeros remain possible if the lookup fails for 2 s, or the mount may not trace the reader.
 - **Cost.** An appender that has not paused since the truncation waits for each read. Beside two busy readers it made 2,116 appends in 20 s instead of 6,119.

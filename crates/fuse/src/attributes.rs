@@ -41,10 +41,13 @@ impl Context {
             {
                 self.use_file(&file).record_read();
             }
-            let _admission = file.admit_cached_read().await;
+            let mut _admission = file.admit_cached_read().await;
             file.wait_for_lowered_size(self.client.get_runtime()).await;
             if file.node.stalled_reads.is_empty() && self.needs_locked_size(&file.node).await {
+                // The holder of the lock of the file can be waiting for the admitted reads.
+                drop(_admission);
                 self.wait_for_locked_size(&file.node, LOOKUP_RETRY_TIMEOUT).await;
+                _admission = file.admit_cached_read().await;
                 file.wait_for_lowered_size(self.client.get_runtime()).await;
             }
             self.use_file(&file).record_cached_read();

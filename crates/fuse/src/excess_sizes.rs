@@ -14,7 +14,7 @@ use pandofs_client::{PageCache, Snapshot, ThreadState};
 use pandofs_runtime::SharedRuntime;
 use tokio::sync::RwLock;
 
-use crate::context::Context;
+use crate::context::{Context, MountState};
 use crate::files::OpenFile;
 use crate::kernel_cache::APPLY_TIME;
 use crate::open_node::OpenNode;
@@ -81,7 +81,7 @@ impl ExcessSizes {
     }
 
     /// The walker takes the size before it waits for any page.
-    fn is_locked_size_pending(&self) -> bool {
+    pub fn is_locked_size_pending(&self) -> bool {
         let is_runnable = |thread_id| matches!(read_thread_state(thread_id), ThreadState::Runnable { .. });
         self.needs_locked_size.get() || self.size_receiver.get().is_some_and(is_runnable)
     }
@@ -123,20 +123,13 @@ impl ExcessSizes {
     }
 }
 
-impl Context {
-    /// Whether this request belongs to a read, and cached appends can be keeping the kernel's size in excess. `lseek` sends the
-    /// same first request, and holds the lock of the file.
-    pub async fn needs_locked_size(&self, node: &OpenNode) -> bool {
-        node.excess_sizes.is_locked_size_pending()
-            && SystemCall::read(&self.mount, self.thread_id).await.is_some_and(|call| call.is_read())
-    }
-
+impl MountState {
     /// Has the size sent between two appends, each of which would otherwise take its offset from the excess size of the last.
-    pub fn start_locked_size(&self, node: &Rc<OpenNode>) {
+    pub fn start_locked_size(self: &Rc<Self>, node: &Rc<OpenNode>) {
         if node.excess_sizes.is_sending_locked_size.replace(true) {
             return;
         }
-        let (mount, node) = (self.mount.clone(), node.clone());
+        let (mount, node) = (self.clone(), node.clone());
         self.client.get_runtime().spawn(async move {
             let sizes = &node.excess_sizes;
             // A walk that has failed would fail again.
@@ -147,6 +140,15 @@ impl Context {
             sizes.is_sending_locked_size.set(false);
         });
     }
+}
+
+impl Context {
+    /// Whether this request belongs to a read, and cached appends can be keeping the kernel's size in excess. `lseek` sends the
+    /// same first request, and holds the lock of the file.
+    pub async fn needs_locked_size(&self, node: &OpenNode) -> bool {
+        node.excess_sizes.is_locked_size_pending()
+            && SystemCall::read(&self.mount, self.thread_id).await.is_some_and(|call| call.is_read())
+    }
 
     /// Completes once the kernel has taken a size under the lock of the file. Returns `false` after `timeout`.
     pub async fn wait_for_locked_size(&self, node: &Rc<OpenNode>, timeout: Duration) -> bool {
@@ -156,7 +158,7 @@ impl Context {
             if runtime.get_monotonic_time() >= deadline {
                 return false;
             }
-            self.start_locked_size(node);
+            self.mount.start_locked_size(node);
             runtime.sleep(POLL_INTERVAL).await;
         }
         true

@@ -248,6 +248,10 @@ impl OpenNode {
             let (count, id, notifications) =
                 (self.requested_count.get(), self.id, self.mount.page_notifications.clone());
             self.excess_sizes.run_lowering(&self, self.lower_size()).await;
+            // At a later read, the walker could find the root locked.
+            if self.excess_sizes.is_locked_size_pending() {
+                self.mount.start_locked_size(&self);
+            }
             if offset == 0 {
                 self.stalled_reads.restart_reads();
             }

@@ -90,7 +90,9 @@ impl Context {
             result => result?,
         };
         if let Some(open_node) = self.mount.file_nodes.find_open_node(node.0).filter(|_| is_truncation) {
-            open_node.finish_truncation(file.as_ref().map_or(attributes.size, |file| file.get_size())).await;
+            open_node
+                .finish_truncation(file.as_ref().map_or(attributes.size, |file| file.get_size()), self.thread_id)
+                .await;
         }
         attributes.size = file.as_ref().map_or(attributes.size, |file| file.get_size());
         if attributes.kind == FileKind::Directory && !self.client.can_share_names(attributes.get_ownership()) {

@@ -184,6 +184,9 @@ impl Context {
             }
         };
         let is_padded = !file.is_direct && flags.0 & libc::O_DIRECT == 0 && data.len() < length as usize;
+        if is_padded {
+            file.node.wait_for_truncated_size(offset + data.len() as u64).await;
+        }
         if is_padded && self.needs_locked_size(&file.node).await {
             // The appender can hold the lock of the file and wait for one of these pages. After a failed read-ahead, the kernel
             // reads each page by itself. After a failed page, it returns the earlier bytes, if there are any.

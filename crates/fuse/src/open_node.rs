@@ -10,7 +10,7 @@ use std::rc::{Rc, Weak};
 use std::sync::Arc;
 use std::time::Duration;
 
-use pandofs_client::{Error, Inode, PageCache, Snapshot};
+use pandofs_client::{Error, Inode, PageCache, Snapshot, ThreadState};
 use pandofs_runtime::LocalBoxFuture;
 use tokio::sync::{Mutex, RwLock, watch};
 
@@ -21,6 +21,7 @@ use crate::kernel_cache::NotificationKind;
 use crate::nodes::NodeId;
 use crate::page_fills::PageFills;
 use crate::page_notifications::TargetSize;
+use crate::processes::read_thread_state;
 use crate::stalled_reads::{STALL_TIME, StalledReads};
 
 /// Far longer than it takes a request from the device to the event loop.
@@ -35,6 +36,12 @@ const REPLY_TIME: Duration = Duration::from_millis(30);
 
 /// A notification can wait for a page whose write-back the truncation blocks. It has raised the size before that wait.
 const SIZE_NOTIFICATION_TIMEOUT: Duration = Duration::from_secs(1);
+
+/// Bounds the wait of a short read for a truncation, which can itself be waiting for that page.
+const TRUNCATED_SIZE_TIMEOUT: Duration = Duration::from_secs(2);
+/// The time that a runnable thread is given to apply the reply to its truncation.
+const TRUNCATION_APPLY_TIMEOUT: Duration = Duration::from_millis(200);
+const TRUNCATION_POLL_INTERVAL: Duration = Duration::from_millis(1);
 
 /// Bounds the wait of a read beside commits that keep moving the file to the versions of other mounts.
 const MAX_REPLACEMENT_WAIT_COUNT: usize = 16;
@@ -84,6 +91,8 @@ pub(crate) struct OpenNode {
     has_outdated_ownership: Cell<bool>,
     /// Counts the write-backs, and the releases of mappable handles.
     pub write_back_count: Cell<u64>,
+    /// The thread and the time of the last reply to a truncation.
+    last_truncation: Cell<Option<(u32, Duration)>>,
     /// The offset, the error and the end of the last read of a single page of this version that has failed.
     pub failed_page: Cell<Option<(u64, Error, Duration)>>,
 }
@@ -112,6 +121,7 @@ impl OpenNode {
             stalled_reads: StalledReads::default(),
             has_outdated_ownership: Cell::new(false),
             write_back_count: Cell::new(0),
+            last_truncation: Cell::new(None),
             failed_page: Cell::new(None),
         })
     }
@@ -216,10 +226,28 @@ impl OpenNode {
     }
 
     /// Call before the reply to a truncation to `size`, so that no earlier invalidation restores the old size after it.
-    pub async fn finish_truncation(self: &Rc<Self>, size: u64) {
+    pub async fn finish_truncation(self: &Rc<Self>, size: u64, thread_id: u32) {
         let runtime = self.mount.client.get_runtime();
         let _ = runtime.run_with_timeout(SIZE_NOTIFICATION_TIMEOUT, self.target_size.limit_size(size)).await;
         self.record_truncation(size);
+        self.last_truncation.set(Some((thread_id, runtime.get_monotonic_time())));
+    }
+
+    /// Call before a reply that fills pages only up to `end`. During a truncation the kernel would pad them to its old size.
+    pub async fn wait_for_truncated_size(&self, end: u64) {
+        let runtime = self.mount.client.get_runtime();
+        let deadline = runtime.get_monotonic_time() + TRUNCATED_SIZE_TIMEOUT;
+        // The thread takes the size before it waits for any page.
+        let is_applying = |(thread_id, time): (u32, Duration)| {
+            runtime.get_monotonic_time() < time + TRUNCATION_APPLY_TIMEOUT
+                && matches!(read_thread_state(thread_id), ThreadState::Runnable { .. })
+        };
+        while runtime.get_monotonic_time() < deadline
+            && (end < self.max_size.get() && self.mount.file_nodes.has_truncation(self.id, |_| true)
+                || self.last_truncation.get().is_some_and(is_applying))
+        {
+            runtime.sleep(TRUNCATION_POLL_INTERVAL).await;
+        }
     }
 
     /// Returns `false` if the kernel has not got the size.

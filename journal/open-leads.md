@@ -18,3 +18,4 @@ Model testers noted these from reading the code, or saw them once. Each still ha
 | A restarted replica lacks the verification of its site for about 100 ms | A model fixer made 12 rolling restarts, paced only by `ok-to-stop`, beside a cut-off site. No write was held. A missing verification only holds writes back |
 | An empty prepared transaction stalls path queries | Only read by a model fixer. It stays prepared only while its other shard has no leader, like any `mkdir`, and a path query needs all shards anyway |
 | A union's restriction outlasts a widening `chmod` | A model fixer reproduced it with four sites, but only if one showed the restricted union without having seen the `chmod`, and the restricting member then left. `docs/semantics.md` says so, all sites agreed, and a second `chmod` ended it |
+| On full disks a mapped temporary file loses stores without an error | Two pages read back old bytes after the kernel had dropped them, but `msync`, `fsync` and `close` each gave `ENOSPC`, as documented for a refused write-back. A program that calls none of them is not told |

@@ -19,6 +19,7 @@ to fail. Each replica applies the merge's rows without yielding, for 1.2 to 2.3 
 were in `mirror_row`, which updates the in-memory maps of unions, and a tenth in the table. No fix was built. Faster maps would only raise the
 size at which it happens. Applying the rows in slices would have to hold back reads, later log entries, checkpoints and snapshots, because a delta must
 not be applied twice. One log entry for each staged part would avoid that, but the topology's readers take no locks, and would see half a merge.
+A release build on four cores of a heavily loaded machine had four elections too, all within 3 s, and then converged. So the debug build is not the cause.
 
 **Tests.** `large_trees_are_separated_off_the_event_loop_beside_directory_calls` and `separating_large_union_stalls`. The simulator
 detaches the topology for almost every change of a union.

@@ -15,4 +15,8 @@ and no shard keeps what it would need to undo its half, so only a repair of the 
 with peers, was rejected: the tree would be as invalid, and the cluster would stay read-only. A create that precedes the first poll can still get a used
 number, so the runbook has the clients unmounted first.
 
+In one run, the root's shard had gone back, and `fsck` reported 57 violations: missing entries and headers of directories that the topology still had, and the
+files below them. None of that was reachable, and `ls -lR` and `cp -a` of the tree succeeded. The records would yield the missing entries, but their names can be in use again,
+and a repair must also handle the loss of the records themselves.
+
 **Test.** The case `accepted_loss_reuses_inodes`.

@@ -7,7 +7,6 @@ mod audit;
 mod fallbacks;
 mod peer_leases;
 mod scan;
-mod superseded;
 
 use std::collections::VecDeque;
 use std::rc::Rc;

@@ -355,45 +355,6 @@ fn sync_to_a_full_site_ends_without_a_version_that_was_truncated_before_it() {
 }
 
 #[test]
-fn a_full_site_frees_a_deleted_file_and_superseded_versions_beside_rewrites() {
-    let methods = [SaveMethod::Rename, SaveMethod::Unlink, SaveMethod::Truncate].map(Some);
-    // Without a method, the directory is created again. On the slow link, most transfers are abandoned.
-    for (method, link_mbit) in [(methods[0], Some(2)), (methods[1], None), (methods[2], None), (None, None)] {
-        run_test(27, async |fixture| {
-            let (cluster, austin) = (&fixture.cluster, fixture.create_client(AUSTIN));
-            fixture.set_capacity(MUNICH, 16 << 20);
-            for name in [&b"deleted"[..], b"f"] {
-                austin.write_file(name, &fixture.generate_bytes(2 * MIB)).await.unwrap();
-            }
-            cluster.wait_for_replication().await;
-            cluster.simulation.set_wan_bandwidth(link_mbit);
-            let mut directory = None;
-            for index in 0..60 {
-                let content = fixture.generate_bytes(3 * MIB);
-                if let Some(method) = method {
-                    method.save_file(&austin, &content).await;
-                } else {
-                    if let Some(directory) = directory {
-                        austin.remove_file(directory, b"f").await.unwrap();
-                        austin.remove_directory(Inode::ROOT, b"out").await.unwrap();
-                    }
-                    directory = Some(austin.create_directories(b"out", 0o755).await.unwrap());
-                    austin.write_file(b"out/f", &content).await.unwrap();
-                }
-                if index == 5 {
-                    austin.remove_file(Inode::ROOT, b"deleted").await.unwrap();
-                }
-                cluster.simulation.sleep(SAVE_INTERVAL).await;
-            }
-            fixture.sync_austin().await;
-            let live_mib = if method.is_some() { 3 } else { 5 };
-            fixture.measure_collected_mib(MUNICH).await;
-            assert_eq!(fixture.measure_collected_mib(MUNICH).await, [live_mib; 3], "{method:?}");
-        });
-    }
-}
-
-#[test]
 fn a_full_site_keeps_the_newest_whole_version_beside_the_fragments_of_a_rewrite() {
     for method in [SaveMethod::Unlink, SaveMethod::Truncate] {
         run_test(28, async |fixture| {
@@ -421,10 +382,41 @@ fn a_full_site_keeps_the_newest_whole_version_beside_the_fragments_of_a_rewrite(
             let (munich, content) = (fixture.create_client(MUNICH), fixture.generate_bytes(MIB));
             munich.write_file(b"other", &content).await.unwrap_err();
             cluster.simulation.sleep(2 * TIMEOUT).await;
-            munich.write_file(b"other", &content).await.unwrap();
             fixture.destroy_austin().await;
             assert!(munich.read_file(b"f").await.unwrap() == contents[2], "{method:?}");
         });
+    }
+}
+
+#[test]
+fn a_full_site_keeps_a_fallback_whose_backup_is_replaced() {
+    // What is renamed to the backup, its new name, and the path of the backup file.
+    for (source, target, backup) in [("a/d/f", "f", "f"), ("a/d", "b", "b/f"), ("a", "b", "b/d/f")] {
+        for is_edited in [false, true] {
+            run_test(32, async |fixture| {
+                let (cluster, austin) = (&fixture.cluster, fixture.create_client(AUSTIN));
+                let content = fixture.generate_bytes(4 * MIB);
+                fixture.set_capacity(MUNICH, 6 << 20);
+                let directory = austin.create_directories(b"a/d", 0o755).await.unwrap();
+                austin.write_file(b"a/d/f", &content).await.unwrap();
+                cluster.wait_for_replication().await;
+                rename_path(&austin, source, target).await;
+                for _ in 0..2 {
+                    if !is_edited {
+                        austin.remove_file(if backup == "f" { Inode::ROOT } else { directory }, b"f").await.unwrap();
+                    }
+                    austin.write_file(backup.as_bytes(), &fixture.generate_bytes(100_000)).await.unwrap();
+                    cluster.wait_for_replication().await;
+                }
+                austin.create_directories(b"a/d", 0o755).await.unwrap();
+                austin.write_file(b"a/d/f", &fixture.generate_bytes(3 * MIB)).await.unwrap();
+                austin.remove_file(if backup == "f" { Inode::ROOT } else { directory }, b"f").await.unwrap();
+                cluster.simulation.sleep(TIMEOUT).await;
+                fixture.destroy_austin().await;
+                let restored = fixture.create_client(MUNICH).read_file(b"a/d/f").await.unwrap();
+                assert!(restored == content, "source={source}, is_edited={is_edited}");
+            });
+        }
     }
 }
 

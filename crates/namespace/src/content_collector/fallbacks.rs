@@ -5,8 +5,6 @@
 //! Any other can be all that remains of a lost write, as after `gzip`. So the site gives them up only if that can make room for
 //! all data that it lacks.
 
-use std::rc::Rc;
-
 use pandofs_chunks::{ChunkClient, Manifest};
 use pandofs_crdt::{FileRecord, Inode};
 use pandofs_protocol::Displacement;
@@ -15,14 +13,11 @@ use pandofs_store::{Row, SiteSnapshot, SnapshotError, Store, VersionVector};
 use pandofs_transport::SiteId;
 
 use super::scan::RowScan;
-use super::superseded::Histories;
 use crate::rows::{RowKey, decode_stored, list_manifest_ranges};
 
 pub(super) struct NeededFallbacks {
     /// The files that can be incomplete, and those that had one of their present or former names.
     inodes: HashSet<Inode>,
-    /// The inode and time of each of their displacements that is no fallback all the same.
-    unneeded: HashSet<(Inode, u64)>,
     /// The successor of a later displacement may not have been written yet.
     aged: VersionVector,
     /// Whether the others are too small to make room.
@@ -33,21 +28,20 @@ pub(super) struct NeededFallbacks {
 impl NeededFallbacks {
     pub async fn load(
         store: &Store,
-        chunks: &Rc<ChunkClient>,
+        chunks: &ChunkClient,
         snapshot: &SiteSnapshot,
         complete: &VersionVector,
         aged: VersionVector,
     ) -> Result<Self, SnapshotError> {
         let (mut inodes, mut names, mut former_names) = (HashSet::default(), HashSet::default(), Vec::new());
         let (mut scan, mut has_recent_displacements) = (RowScan::new(store, snapshot, &list_manifest_ranges()), false);
-        let (mut incomplete_manifests, mut aged_sizes, mut histories) = (Vec::new(), Vec::new(), Histories::default());
+        let (mut incomplete_manifests, mut aged_sizes) = (Vec::new(), Vec::new());
         while let Some(rows) = scan.read_page().await? {
             for row in &rows {
                 let mut versions = scan.list_live_versions(row);
                 versions.retain(|version| !version.is_covered_by(complete));
                 if let Some(version) = versions.first() {
                     inodes.insert(version.inode);
-                    versions.iter().for_each(|each| histories.add_current_version(each.inode, each.manifest.clone()));
                     incomplete_manifests
                         .extend(versions.into_iter().map(|each| each.manifest).filter(Manifest::has_chunks));
                     if let Some(RowKey::File(_)) = RowKey::decode(&row.0) {
@@ -56,12 +50,12 @@ impl NeededFallbacks {
                         );
                     }
                 } else if let Some((origin, displacements)) = decode_displacements(row) {
-                    displacements.iter().for_each(|each| histories.add_displacement(each));
                     has_recent_displacements |= displacements.iter().any(|each| each.time > aged.get(origin));
                     let aged_displacements = displacements.iter().filter(|each| each.time <= aged.get(origin));
-                    aged_sizes.extend(aged_displacements.filter_map(|each| {
-                        Some((each.inode, each.time, decode_manifest(each)?.get_allocated_bytes()))
-                    }));
+                    aged_sizes.extend(
+                        aged_displacements
+                            .filter_map(|each| Some((each.inode, decode_manifest(each)?.get_allocated_bytes()))),
+                    );
                     // A name that was recently removed can get another file, which falls back to any of its earlier ones.
                     let recent = displacements.iter().filter(|each| each.time > aged.get(origin));
                     names.extend(recent.filter_map(|each| Some(each.location.as_ref()?.name.clone())));
@@ -72,26 +66,16 @@ impl NeededFallbacks {
         }
         names.extend(former_names.iter().filter(|(inode, _)| inodes.contains(inode)).map(|(_, name)| name.clone()));
         inodes.extend(former_names.iter().filter(|(_, name)| names.contains(name)).map(|(inode, _)| *inode));
-        let fetched = store.attachments.get_fetched_positions();
-        let unneeded = histories.list_unneeded(&inodes, &fetched, chunks, store.site).await;
-        let mut this = Self { inodes, unneeded, aged, keeps_all: false, has_recent_displacements };
-        let freed = aged_sizes.iter().filter(|&&(inode, time, _)| !this.is_fallback(inode, time));
-        let freed_bytes = freed.map(|(.., size)| size).sum();
-        this.keeps_all = freed_bytes > 0 && chunks.is_shortfall_above(&incomplete_manifests, freed_bytes).await;
-        Ok(this)
-    }
-
-    /// Whether an incomplete file can fall back to the version of `inode` that was displaced at `time`.
-    fn is_fallback(&self, inode: Inode, time: u64) -> bool {
-        self.inodes.contains(&inode) && !self.unneeded.contains(&(inode, time))
+        let freed_bytes = aged_sizes.iter().filter(|(inode, _)| !inodes.contains(inode)).map(|(_, size)| size).sum();
+        let keeps_all = freed_bytes > 0 && chunks.is_shortfall_above(&incomplete_manifests, freed_bytes).await;
+        Ok(Self { inodes, aged, keeps_all, has_recent_displacements })
     }
 
     /// `None` unless `row` holds displacements.
     pub fn list_needed_manifests(&self, row: &Row) -> Option<Vec<Manifest>> {
         let (origin, mut displacements) = decode_displacements(row)?;
-        displacements.retain(|each| {
-            self.keeps_all || self.is_fallback(each.inode, each.time) || each.time > self.aged.get(origin)
-        });
+        displacements
+            .retain(|each| self.keeps_all || self.inodes.contains(&each.inode) || each.time > self.aged.get(origin));
         Some(displacements.iter().filter_map(decode_manifest).collect())
     }
 }

@@ -68,11 +68,6 @@ impl Attachments {
         self.get_store().shards.options.retention_time
     }
 
-    /// For each origin, the timestamp up to which the site has fetched or skipped all data. This node must lead the topology shard.
-    pub fn get_fetched_positions(&self) -> VersionVector {
-        self.get_store().replication.gossip.borrow().fetched.clone()
-    }
-
     /// The other sites that are not retired. This node must have a replica of the topology shard.
     pub fn list_active_peers(&self) -> Vec<SiteId> {
         let store = self.get_store();

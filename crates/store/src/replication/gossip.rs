@@ -60,8 +60,6 @@ pub(crate) struct Gossip {
     pub barriers: VersionVector,
     /// For the own report.
     pub published: Option<u64>,
-    /// All shards of this site have fetched or skipped the data of each origin up to here. It is not reported.
-    pub fetched: VersionVector,
     /// When each position of this site expires for which a `sync` waits at another site.
     awaited_positions: BTreeMap<(u64, SiteId), Duration>,
 }

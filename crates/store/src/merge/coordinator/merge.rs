@@ -60,7 +60,6 @@ impl Coordinator {
                 ),
             )
         }));
-        self.merges.replication.gossip.borrow_mut().fetched = fetched;
         let mut directive = self.poller.directive.borrow_mut();
         directive.barriers = self.gap_tracker.list_barriers();
         // The inbox of an import's source also stands for the data that other origins wrote before the snapshot.

@@ -159,8 +159,14 @@ impl FileNodes {
         RunningTruncation(self, (id, thread_id))
     }
 
-    pub fn has_truncation(&self, id: NodeId, is_match: impl Fn(u32) -> bool) -> bool {
-        self.truncations.borrow().iter().any(|&(node, thread_id)| node == id && is_match(thread_id))
+    pub fn has_truncation(&self, id: NodeId) -> bool {
+        self.truncations.borrow().iter().any(|&(node, _)| node == id)
+    }
+
+    /// The content id and the thread of each running truncation of an open file.
+    pub fn list_truncated_contents(&self) -> Vec<(u64, u32)> {
+        let find_content = |&(id, thread_id): &(NodeId, u32)| Some((self.find_handle(id)?.get_content_id(), thread_id));
+        self.truncations.borrow().iter().filter_map(find_content).collect()
     }
 
     pub fn record_size(&self, id: NodeId, size: u64) {

@@ -243,7 +243,7 @@ impl OpenNode {
                 && matches!(read_thread_state(thread_id), ThreadState::Runnable { .. })
         };
         while runtime.get_monotonic_time() < deadline
-            && (end < self.max_size.get() && self.mount.file_nodes.has_truncation(self.id, |_| true)
+            && (end < self.max_size.get() && self.mount.file_nodes.has_truncation(self.id)
                 || self.last_truncation.get().is_some_and(is_applying))
         {
             runtime.sleep(TRUNCATION_POLL_INTERVAL).await;
@@ -255,7 +255,7 @@ impl OpenNode {
         let (size, max_size) = (self.find_handle(|_| true).map(|file| file.get_size()), self.max_size.get());
         let is_outdated = self.has_outdated_ownership.take() || size.is_some_and(|size| size < max_size);
         // The reply to a running truncation has the size.
-        if let Some(size) = size.filter(|_| is_outdated && !self.mount.file_nodes.has_truncation(self.id, |_| true)) {
+        if let Some(size) = size.filter(|_| is_outdated && !self.mount.file_nodes.has_truncation(self.id)) {
             self.reset_size(size);
             self.excess_sizes.wait_for_last_write(self.mount.client.get_runtime()).await;
             if !self.mount.send_size(self).await {

@@ -31,7 +31,7 @@ type Lineage = Rc<[u32]>;
 
 /// A call that waits for the write-back of one file, and blocks that of others by a locked page or a truncation.
 struct WriteBackWait {
-    blocked_contents: Vec<u64>,
+    call: WaitingCall,
     awaited_content: u64,
 }
 
@@ -128,17 +128,24 @@ impl Processes {
         false
     }
 
-    /// Whether the write-back of `content` waits for that of one of `blocked_contents`, through the calls that block it.
-    fn is_waiting_for(&self, content: u64, blocked_contents: &[u64]) -> bool {
+    /// Whether the write-back of `content` waits for `call`, through the calls that block it. A file can be opened while its
+    /// truncation waits, so what a call blocks is determined each time.
+    fn is_waiting_for(&self, mount: &MountState, content: u64, call: WaitingCall) -> bool {
+        let truncations = mount.file_nodes.list_truncated_contents();
+        let is_blocking = |call: WaitingCall, content: u64| {
+            let is_target = call.target == Some(content);
+            is_target && call.has_locked_pages
+                || truncations.iter().any(|&(id, thread_id)| id == content && (is_target || thread_id == call.thread.0))
+        };
         let waits = Vec::from_iter(self.write_back_waits.borrow().iter().filter_map(Weak::upgrade));
         let (mut contents, mut visited) = (vec![content], HashSet::default());
         while let Some(content) = contents.pop() {
             if visited.insert(content) {
-                let blocking = waits.iter().filter(|wait| wait.blocked_contents.contains(&content));
+                let blocking = waits.iter().filter(|wait| is_blocking(wait.call, content));
                 contents.extend(blocking.map(|wait| wait.awaited_content));
             }
         }
-        blocked_contents.iter().any(|content| visited.contains(content))
+        visited.iter().any(|&content| is_blocking(call, content))
     }
 
     /// Only an invalidation makes the kernel write back, and it drops the clean pages too. So this checks first that `writer`
@@ -147,22 +154,16 @@ impl Processes {
         let Some(mount) = self.mount.upgrade() else { return true };
         let (nodes, mut mappings, mut is_complete) = (mount.file_nodes.list_mappable_nodes(), HashMap::default(), true);
         let get_content = |node: &OpenNode| node.find_handle(|_| true).map(|file| file.get_content_id());
-        let is_own_truncation = |node: &&Rc<OpenNode>| {
-            mount.file_nodes.has_truncation(node.id, |id| id == call.thread.0 || get_content(node) == call.target)
-        };
-        let mut blocked_contents =
-            Vec::from_iter(nodes.iter().filter(is_own_truncation).filter_map(|node| get_content(node)));
-        blocked_contents.extend(call.target.filter(|_| call.has_locked_pages));
         for node in &nodes {
             let Some(awaited_content) = get_content(node) else { continue };
-            if self.is_waiting_for(awaited_content, &blocked_contents) {
+            if self.is_waiting_for(&mount, awaited_content, call) {
                 if let Some(file) = node.find_mapping_handle(saved_content).filter(|_| writer != ThreadId::UNKNOWN) {
                     is_complete &=
                         !self.has_mapping(&mount, &self.maps_reader, &file, vec![writer], &mut mappings).await;
                 }
                 continue;
             }
-            let wait = Rc::new(WriteBackWait { blocked_contents: blocked_contents.clone(), awaited_content });
+            let wait = Rc::new(WriteBackWait { call, awaited_content });
             self.write_back_waits.borrow_mut().retain(|wait| wait.strong_count() > 0);
             self.write_back_waits.borrow_mut().push(Rc::downgrade(&wait));
             drop(node.write_back_lock.write().await);
@@ -170,7 +171,7 @@ impl Processes {
             if self.has_mapping(&mount, &self.maps_reader, &file, self.list_writers(node, writer), &mut mappings).await
             {
                 node.clone().start_invalidation(0, file.get_size());
-                if mount.file_nodes.has_truncation(node.id, |_| true) {
+                if mount.file_nodes.has_truncation(node.id) {
                     let wait = node.wait_for_invalidation();
                     let _ = mount.client.get_runtime().run_with_timeout(TRUNCATION_TIMEOUT, wait).await;
                 } else {

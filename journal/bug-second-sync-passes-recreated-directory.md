@@ -24,7 +24,9 @@ Rejected on paper: a position for every call. `overlapping_syncs_fill_link` woul
 fails if a full origin has freed a version that it needs. The gossip carries up to four positions for each site.
 
 **Regressions.** A tester found two. A full site never gave up a version that was truncated before the `sync`; it now does after 30 s
-(`sync_to_a_full_site_ends_without_a_version_that_was_truncated_before_it`; the case `sync_waits_for_overwritten_file_that_does_not_fit`). With one call a second beside temporary files, the lag reached 198 s in 300 s, where it had stayed
+(`sync_to_a_full_site_ends_without_a_version_that_was_truncated_before_it`; the case `sync_waits_for_overwritten_file_that_does_not_fit`). The first form of that fix
+also let a `sync` end with a version that the target had deleted, and without its successor. The case `sync_passes_file_deleted_by_peer` showed it
+(`sync_waits_for_the_successor_of_a_version_that_the_target_has_deleted`). With one call a second beside temporary files, the lag reached 198 s in 300 s, where it had stayed
 under 75 s. That has [its own entry](bug-periodic-syncs-raise-lag.md).
 
 **Limit.** A caller that does not reach its site for over 36 s has only the guarantee of the lag.

@@ -858,3 +858,21 @@ fn sync_skips_the_files_of_temporary_directories_although_they_have_one_name() {
         select(run_syncs, write_files).await;
     });
 }
+
+#[test]
+fn sync_waits_for_the_successor_of_a_version_that_the_target_has_deleted() {
+    run_test(33, async |fixture| {
+        let (cluster, munich) = (&fixture.cluster, fixture.create_client(MUNICH));
+        fixture.start_transfer().await;
+        let content = fixture.generate_bytes(2 * FILE_BYTES);
+        let replace_file = async {
+            cluster.simulation.sleep(Duration::from_secs(2)).await;
+            fixture.create_client(AUSTIN).write_file(b"successor", &content).await.unwrap();
+            wait_for_merges(&cluster.administrator, &[AUSTIN], MUNICH, TIMEOUT).await.unwrap();
+            munich.remove_file(Inode::ROOT, b"f").await.unwrap();
+        };
+        join(fixture.sync_austin(), replace_file).await;
+        fixture.destroy_austin().await;
+        assert!(munich.read_file(b"successor").await.unwrap() == content);
+    });
+}

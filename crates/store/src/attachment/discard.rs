@@ -123,7 +123,9 @@ impl Fetcher {
             } else if is_replaced_by_origin && (is_awaited || is_pinned) {
                 Some(FetchReason::Sync)
             } else {
-                (gaps.has_exempt_position(gap.clone())
+                // No site retains a version that it has deleted itself, so a `sync` needs its successor instead.
+                (gaps.has_barrier(&gap)
+                    || is_replaced_by_origin && gaps.has_awaited_position(gap.clone())
                     || is_expired && is_rewritten
                     || is_replaced_by_origin && end.is_none())
                 .then_some(FetchReason::Barrier)

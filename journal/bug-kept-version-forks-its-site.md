@@ -7,8 +7,11 @@ Found by a model tester, as a lead.
 - **Cause.** The commit kept the remote version by naming a base that does not exist. So the lineage did not lead from that version to the new one.
 - **Fix.** The commit names its real base, with the flag `keeps_base`. It is ordered, rebased and checked against truncations like any other.
 - **Regressions.** A model tester found two ways in which the kept version was still replaced. Another mount applied the editor's pending
-  truncation without the flag, so such a truncation now delays only other truncations, and a line that is appended meanwhile ends in the
-  copy (`append_during_truncation_drops_unread_version.py`). A first commit with equal content collapsed with the kept version, so the
+  truncation without the flag, so such a truncation is now committed at once, and readers can see the empty file
+  (`append_during_truncation_drops_unread_version.py`). Letting others append to the base instead dropped the truncation
+  (`append_cancels_editors_truncation.py`). A first commit with equal content collapsed with the kept version, so the
   flag now outlasts it (`unchanged_first_write_drops_unread_version.py`).
+- **Open.** The next save of that mount then leaves a copy even if another mount has rewritten the file (`equal_save_forks_later_local_write.py`,
+  expected to fail). Ending the flag at a rebase would drop the unread bytes if that mount had only appended.
 - **Cost.** One byte in each commit call.
 - **Test.** `first_lock_holder_forks_its_site.py`, `the_writers_of_a_site_stay_on_one_version_when_a_lock_holder_keeps_an_unread_one`.

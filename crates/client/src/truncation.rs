@@ -34,7 +34,8 @@ impl File {
         let (caller, state) = (self.get_caller(), &self.state);
         if !self.is_writable() {
             return Err(Error::WrongAccessMode);
-        } else if size == 0 && !state.is_private.get() {
+        } else if size == 0 && !state.is_private.get() && !state.keeps_base.get() {
+            // Another writer can commit an announced truncation, and would not keep the base.
             match self.apply_edit(async || self.announce_truncation().await).await {
                 Err(error) if error == Error::Contended || error.is_not_found() => {}
                 result => return result,

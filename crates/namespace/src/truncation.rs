@@ -23,7 +23,7 @@ pub(crate) const TRUNCATION_TIMEOUT: Duration = Duration::from_secs(10);
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub(crate) struct TruncationMark {
     pub holder: LockHolder,
-    /// The version is the empty one of a new file, or the truncation keeps it, so the mark delays only truncations.
+    /// The version is the empty one of a new file, so the mark delays only truncations.
     pub is_creation: bool,
     pub is_awaited: bool,
 }

@@ -50,8 +50,7 @@ impl Mutation<'_, '_> {
                 }
                 self.delete_expiry(inode, version, holder)?;
                 let is_awaited = mark.is_some_and(|mark| mark.holder == holder && mark.is_awaited);
-                // Another writer that applied this truncation would replace the base. It extends the base instead, which is then kept.
-                self.write_mark(inode, version, TruncationMark { holder, is_creation: commit.keeps_base, is_awaited });
+                self.write_mark(inode, version, TruncationMark { holder, is_creation: false, is_awaited });
                 Some(CommitOutcome::Truncated)
             }
         })

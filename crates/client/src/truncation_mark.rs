@@ -100,7 +100,9 @@ impl Client {
         let model = self.shared.process_model.get().filter(|_| self.thread != ThreadId::UNKNOWN);
         let is_being_written = !barrier.is_target(state) && Rc::strong_count(&state.running_edits) > 1;
         let get_max_count = |writer| match model {
-            _ if barrier.trigger == Trigger::Timer || is_being_written => FIRST_WRITE_TICK_COUNT,
+            // The write itself can be slow. The caller limits its own wait.
+            _ if is_being_written => u32::MAX,
+            _ if barrier.trigger == Trigger::Timer => FIRST_WRITE_TICK_COUNT,
             _ if writer == self.thread || barrier.is_target(state) => 0,
             Some(model) if !model.is_same_process(self.thread, writer) => OTHER_PROCESS_TICK_COUNT,
             _ => FIRST_WRITE_TICK_COUNT,

@@ -2,11 +2,12 @@
 
 use std::time::Duration;
 
-use futures_util::future::join_all;
-use pandofs_client::{Client, File, Inode, OpenOptions};
+use futures_util::future::{join_all, join3};
+use pandofs_client::{Client, File, Inode, OpenOptions, ThreadId};
 use pandofs_crdt::testing::mask_suffix_ids;
 use pandofs_fsck::check_cluster;
 use pandofs_server::NodeOptions;
+use pandofs_transport::NodeId;
 
 use crate::fixture::{AUSTIN, Fixture, MUNICH, list_names, open_path, run_test, run_test_with_sites};
 
@@ -115,5 +116,41 @@ fn files_of_one_name_group_both_get_a_conflict_copy() {
         merge_sites(&fixture).await;
         let expected = ["f=0ab", "f.conflict-munich=1", "f.conflict-old=0ab", "f.conflict-old.conflict-munich=1"];
         assert_eq!(commit_files(&fixture, &files).await, expected);
+    });
+}
+
+/// Beside an edited conflict copy, a write to an older file first asks for its location, so it stalls with the nodes.
+#[test]
+fn the_change_of_another_thread_waits_for_a_stalled_first_write() {
+    run_test(1, async |fixture| {
+        let other = fixture.create_client(AUSTIN);
+        other.create_directories(b"d", 0o755).await.unwrap();
+        other.write_file(b"d/older", b"old").await.unwrap();
+        create_conflict_copies(&fixture).await;
+        let (process, client) = fixture.create_pausable_client();
+        let files = open_files(&client.with_thread(ThreadId(1)), &["d/older", "d/f.conflict-austin"]).await;
+        let (file, copy) = (&files[0], &files[1]);
+        // Without an earlier commit, that of the group would take two requests.
+        copy.write_at(0, b"w").await.and(copy.sync().await).unwrap();
+        file.set_size(0).await.unwrap();
+        copy.write_at(0, b"x").await.unwrap();
+        let nodes = [0, 1, 2].map(|index| fixture.cluster.get_process(NodeId { site: AUSTIN, index }));
+        nodes.iter().for_each(|node| node.pause());
+        let change = async {
+            fixture.sleep(Duration::from_millis(600)).await;
+            client.with_thread(ThreadId(2)).create_directory(Inode::ROOT, b"marker", 0o755).await.unwrap();
+        };
+        let check_reads = async {
+            fixture.sleep(Duration::from_millis(700)).await;
+            assert_eq!(file.get_size(), 0, "the write has not stalled");
+            // The nodes apply what the client has sent so far.
+            process.pause();
+            nodes.iter().for_each(|node| node.resume());
+            fixture.sleep(Duration::from_millis(300)).await;
+            assert_eq!(other.read_file(b"d/older").await.unwrap(), "old");
+            process.resume();
+        };
+        join3(file.write_at(0, b"new"), change, check_reads).await.0.unwrap();
+        assert_eq!(other.read_file(b"d/older").await.unwrap(), "new");
     });
 }

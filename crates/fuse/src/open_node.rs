@@ -17,6 +17,7 @@ use tokio::sync::{Mutex, RwLock, watch};
 use crate::context::MountState;
 use crate::excess_sizes::ExcessSizes;
 use crate::files::OpenFile;
+use crate::interrupt::run_until;
 use crate::kernel_cache::NotificationKind;
 use crate::nodes::NodeId;
 use crate::page_fills::PageFills;
@@ -228,7 +229,15 @@ impl OpenNode {
     /// Call before the reply to a truncation to `size`, so that no earlier invalidation restores the old size after it.
     pub async fn finish_truncation(self: &Rc<Self>, size: u64, thread_id: u32) {
         let runtime = self.mount.client.get_runtime();
-        let _ = runtime.run_with_timeout(SIZE_NOTIFICATION_TIMEOUT, self.target_size.limit_size(size)).await;
+        // The notification can need a page whose read waits for this truncation.
+        let wait_for_locked_page = async {
+            runtime.sleep(TRUNCATION_POLL_INTERVAL).await;
+            while !self.target_size.is_notification_blocked() {
+                runtime.sleep(TRUNCATION_POLL_INTERVAL).await;
+            }
+        };
+        let limit_size = run_until(self.target_size.limit_size(size), wait_for_locked_page);
+        let _ = runtime.run_with_timeout(SIZE_NOTIFICATION_TIMEOUT, limit_size).await;
         self.record_truncation(size);
         self.last_truncation.set(Some((thread_id, runtime.get_monotonic_time())));
     }

@@ -2,14 +2,17 @@
 
 use std::io;
 use std::os::fd::{AsFd, AsRawFd, OwnedFd};
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicU32, AtomicU64, Ordering};
 
 use bytes::BufMut;
 use fuser::{INodeNo, Notifier};
 use nix::poll::{PollFd, PollFlags, PollTimeout, poll};
+use nix::unistd::gettid;
+use pandofs_client::ThreadState;
 use tokio::sync::Mutex;
 
 use crate::nodes::NodeId;
+use crate::processes::read_thread_state;
 
 /// `FUSE_NOTIFY_STORE`.
 const STORE: i32 = 4;
@@ -23,6 +26,8 @@ pub(crate) struct TargetSize {
     size: AtomicU64,
     /// Held from the load of `size` to the end of the notification that sends it.
     notification_lock: Mutex<()>,
+    /// The last thread that has held it.
+    sender_id: AtomicU32,
 }
 
 impl TargetSize {
@@ -36,8 +41,14 @@ impl TargetSize {
         drop(self.notification_lock.lock().await);
     }
 
+    /// Whether a notification waits for a locked page, before which it has raised the size.
+    pub fn is_notification_blocked(&self) -> bool {
+        matches!(read_thread_state(self.sender_id.load(Ordering::SeqCst)), ThreadState::Blocked)
+    }
+
     fn send_size(&self, notify: impl FnOnce(u64)) {
         let _guard = self.notification_lock.blocking_lock();
+        self.sender_id.store(gettid().as_raw() as u32, Ordering::SeqCst);
         notify(self.size.load(Ordering::SeqCst));
     }
 }

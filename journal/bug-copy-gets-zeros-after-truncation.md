@@ -6,5 +6,5 @@ Found by a model tester.
   from 5,000 to the end of that page (C21). `cp` succeeded. No copy by `dd` had zeros, nor did one of a sole copier.
 - **Cause.** Not confirmed. `copy_file_range` and `sendfile` start with no request that names the handle, so they skip `admit_cached_read` and
   `wait_for_lowered_size`. Another process's `open` can move the file meanwhile, and the padded last page of the short version meets the size of a long one.
-- **Suggested fix.** None is evident. The known issues say only that these calls can give old bytes.
-- **Test.** `tests/cases/copy_gets_zeros_after_truncation.py`. It is probably the [lead](open-leads.md) on `sendfile`.
+- **Open.** No fix has been tried.
+- **Test.** `tests/cases/copy_gets_zeros_after_truncation.py`. `sendfile` returned zeros in 3 of 210 such calls.

@@ -7,9 +7,9 @@ Model testers noted these from reading the code, or saw them once. Each still ha
 | Queries | `PeerRequest::IsInactive` reads mirrored state without waiting for prepared transactions, as listings did |
 | Lag | Rewritten files of 1.1 MB lagged up to 173 s beside a writer of small files that filled the link. A nearly full site had not caught up 50 s after rewrites of 6 MiB ended |
 | Merges | Shrinking an extended attribute gives `ENOSPC` once a merge has exceeded 128 KiB. In 8 random trees an overwritten version remained |
-| Mounts | `sendfile` returned zeros in 3 of 210 calls beside another mount's truncations. Truncations by path hung once in about 20 random runs, before two of their deadlocks were fixed |
+| Mounts | A shared `flock` and a read take 1 to 2 s beside an appender, while another mount keeps truncating. Truncations by path hung once in about 20 random runs, before two of their deadlocks were fixed |
 | Checkers | No history covers permissions, the loss of a site, or full and corrupt disks |
-| Retirement | Killing the command repeatedly left `NAME.lost-INODE` files, twice in a large run. It can print "reverted" for a file that a user has just overwritten |
+| Retirement | The error for an unsaved truncation may name the wrong file after a name clash. Killing the command repeatedly left `NAME.lost-INODE` files, twice in a large run. It can print "reverted" for a file that a user has just overwritten |
 | Commands | `file_count` of `status` seems to omit conflict copies |
 | Mounts | The walker's `chown` of a set-id file once raised `IN_ATTRIB` for its hidden name in the root |
 

@@ -17,8 +17,9 @@ Found by a model tester.
   That page now fails after 0.1 s. None of 1,208 reads then had zeros. Direct I/O would avoid it all, but the kernel then refuses `MAP_SHARED` on the handle.
 - **Regressions.** A model tester found that a much later read failed while the root was locked, and that a read and an `lseek` waited 1 s for each other. The walker now starts at once,
   and a read that waits for it delays no move. `locked_root_fails_read_of_rotated_log` and `seek_and_read_wait_for_each_other` show them.
-  That walker also started after a direct append, and its lookup made the kernel ignore the size that the other walker was sending. On a loaded machine,
-  `reader_gets_zeros_beside_open_log` then failed 26 of 96 runs. It starts only after a cached append now, and none of 192 failed.
+  The lookup of that walker made the kernel ignore the size that the other walker was sending. On a loaded machine,
+  `reader_gets_zeros_beside_open_log` then failed 26 of 96 runs. Starting it only after a cached append broke `busy_appends_crawl_after_truncation`.
+  The overtaken walk is repeated instead, and none of 192 runs failed.
 - **Open.** Such a read ends early, or gives `EIO` if it started in that page: 16 of 1,095 reads of a follower did, beside five truncations a second, where 141 of 1,484 had zeros before.
   Zeros remain possible if the lookup fails for 2 s, or the mount may not trace the reader.
 - **Cost.** An appender that has not paused since the truncation waits for each read. Beside two busy readers it made 2,116 appends in 20 s instead of 6,119.

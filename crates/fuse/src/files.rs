@@ -331,10 +331,7 @@ impl Context {
         // The kernel has appended at the end of a longer version.
         if end > file.get_size() {
             file.undo_excess_size(runtime, self.thread_id, file.is_direct).await;
-            // The lookup of that walker makes the kernel ignore the size that the invalidation is sending.
-            if !file.is_direct {
-                self.mount.start_locked_size(node);
-            }
+            self.mount.start_locked_size(node);
         }
         node.record_size(end);
         node.excess_sizes.record_write_reply(self.thread_id, runtime.get_monotonic_time());

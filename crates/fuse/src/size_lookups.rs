@@ -34,6 +34,8 @@ pub(crate) struct SizeLookups {
     mountpoint: PathBuf,
     /// Whether the walker has got the reply with the size.
     has_sent_size: Cell<bool>,
+    /// Whether the lookup of a locking walker can have made the kernel ignore that reply.
+    is_overtaken: Cell<bool>,
     name: Bytes,
     /// Held during a lookup. It has the result of a walk that was given up, until that has ended.
     abandoned_walk: Mutex<Option<Receiver<bool>>>,
@@ -49,6 +51,7 @@ impl SizeLookups {
             walker: RefCell::new(walker),
             mountpoint,
             has_sent_size: Cell::new(false),
+            is_overtaken: Cell::new(false),
             name,
             abandoned_walk: Mutex::default(),
             current: RefCell::default(),
@@ -76,21 +79,26 @@ impl MountState {
             *abandoned_walk = None;
         }
         lookups.current.replace(Rc::downgrade(node));
-        lookups.has_sent_size.set(false);
-        let result = lookups.walker.borrow().as_ref().map(|walker| walker.start_stat(lookups.name.clone()));
-        let Some(result) = result else { return false };
         let deadline = runtime.get_monotonic_time() + LOOKUP_TIMEOUT;
-        while result.try_recv() == Err(TryRecvError::Empty) {
-            let awaits_stalled_read = lookups.has_sent_size.get()
-                && !node.stalled_reads.is_empty()
-                && lookups.walker.borrow().as_ref().is_some_and(Walker::is_blocked);
-            if awaits_stalled_read || runtime.get_monotonic_time() > deadline {
-                *abandoned_walk = Some(result);
-                return false;
+        loop {
+            lookups.has_sent_size.set(false);
+            lookups.is_overtaken.set(false);
+            let result = lookups.walker.borrow().as_ref().map(|walker| walker.start_stat(lookups.name.clone()));
+            let Some(result) = result else { return false };
+            while result.try_recv() == Err(TryRecvError::Empty) {
+                let awaits_stalled_read = lookups.has_sent_size.get()
+                    && !node.stalled_reads.is_empty()
+                    && lookups.walker.borrow().as_ref().is_some_and(Walker::is_blocked);
+                if awaits_stalled_read || runtime.get_monotonic_time() > deadline {
+                    *abandoned_walk = Some(result);
+                    return false;
+                }
+                runtime.sleep(POLL_INTERVAL).await;
             }
-            runtime.sleep(POLL_INTERVAL).await;
+            if !lookups.is_overtaken.get() {
+                return true;
+            }
         }
-        true
     }
 
     /// Like [`Self::send_size`], between two writes. The kernel ignores any other size while a cached write extends the
@@ -139,6 +147,15 @@ impl Context {
             let attributes = FileAttr { ino: INodeNo(id), size: file.get_size(), ..to_file_attr(&known) };
             // The kernel then ignores the attributes of this reply, and of all earlier requests.
             self.mount.kernel_cache.expire_attributes(id);
+            let lookups = &self.mount.size_lookups;
+            if lookups
+                .locking_walkers
+                .borrow()
+                .get(&self.thread_id)
+                .is_some_and(|node| node.ptr_eq(&lookups.current.borrow()))
+            {
+                lookups.is_overtaken.set(true);
+            }
             TimedAttributes { attributes, attribute_timeout: Duration::ZERO, entry_timeout: Duration::ZERO }
         }))
     }

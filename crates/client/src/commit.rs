@@ -9,7 +9,9 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use pandofs_chunks::Manifest;
-use pandofs_protocol::{Call, Commit, CommitOutcome, NewContent, OpenFile, Reply, Revive, Truncation};
+use pandofs_protocol::{
+    Call, Commit, CommitOutcome, LockRegistration, NewContent, OpenFile, Reply, Revive, Truncation,
+};
 use pandofs_runtime::probe;
 
 use crate::commit_group::GroupCall;
@@ -52,6 +54,8 @@ pub(crate) struct Flush {
     mark: EditMark,
     /// The number of the client's latest edit.
     last_number: u64,
+    /// The [`Commit::lock_holder`] of the pending call.
+    lock_holder: Option<LockRegistration>,
 }
 
 /// `manifest` is the result of the last flush of `state`.
@@ -126,7 +130,9 @@ impl Client {
         if state.has_abandoned_edits.get() {
             return Err(Error::Cancelled);
         }
-        Ok((describe_commit(state, &manifest, mark), Flush { manifest, mark, last_number }))
+        let commit = describe_commit(state, &manifest, mark);
+        let flush = Flush { manifest, mark, last_number, lock_holder: commit.lock_holder };
+        Ok((commit, flush))
     }
 
     /// Returns whether the edits were saved. `unresolved`, which the version lock guards, is cleared once the outcome is
@@ -153,14 +159,17 @@ impl Client {
                 }
                 return Err(error);
             }
-            let PendingCommit { call, flush } = unresolved.take().expect("the loop has matched it");
+            let PendingCommit { call, mut flush } = unresolved.take().expect("the loop has matched it");
             let Some(result) = result else { break };
             let previous = if let CommitCall::Revival(_, revival) = call { Some(revival) } else { None };
             if let Some(revival) = Revival::find_next_call(state, previous, &result) {
+                // After an eviction there is no registration, so the node would accept the revival.
+                state.check_not_fenced()?;
                 let revive = Revive {
                     commit: describe_commit(state, &flush.manifest, flush.mark),
                     purged: revival.purged.clone(),
                 };
+                flush.lock_holder = revive.commit.lock_holder;
                 let mut call = PendingCall::new(state.writer.borrow().clone(), Call::Revive(Box::new(revive)));
                 // The application knows nothing of a revival, so its caches are recalled like those of any other client.
                 call.recalls_own_cache = true;
@@ -192,6 +201,12 @@ impl Client {
                 Err(Error::Namespace(NamespaceError::OutdatedChunks { required })) => {
                     probe!("client.commit_outdated");
                     state.editor.require_epochs(required);
+                }
+                // That registration has ended: a release has overtaken the call, or an eviction has fenced `state`.
+                Err(Error::Namespace(NamespaceError::LocksLost))
+                    if flush.lock_holder != state.get_locks().get_registration() =>
+                {
+                    state.check_not_fenced()?
                 }
                 Err(error) => {
                     state.observe_error(error);

@@ -332,7 +332,7 @@ impl FileState {
         if self.is_fenced.get() { Err(NamespaceError::LocksLost.into()) } else { Ok(()) }
     }
 
-    /// For the error of a commit, or of another call that named the holder of the locks.
+    /// For the error of a commit, or of another call that named the current holder of the locks.
     pub fn observe_error(&self, error: Error) {
         if error == NamespaceError::LocksLost.into() {
             self.forget_locks();

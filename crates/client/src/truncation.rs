@@ -17,7 +17,7 @@ use crate::error::expect_reply;
 use crate::file_state::FileState;
 use crate::page_cache::WHOLE_FILE;
 use crate::truncation_mark::HeldMark;
-use crate::{Client, Error, File, Inode};
+use crate::{Client, Error, File, Inode, NamespaceError};
 
 /// After this many refused announcements the truncation is committed.
 const MAX_ANNOUNCEMENT_COUNT: u32 = 64;
@@ -196,10 +196,22 @@ impl Client {
         truncation: Truncation,
         stale_count: u32,
     ) -> Result<CommitOutcome, Error> {
-        let commit = describe_commit(state, &Manifest::default(), state.get_last_edit());
-        let mut call =
-            PendingCall::new(self.credentials.clone(), Call::Commit(Commit { truncation, stale_count, ..commit }));
-        let result = self.shared.connection.send_call(&mut call).await;
-        expect_reply!(result.inspect_err(|&error| state.observe_error(error))?, Commit)
+        let mut lock_holder = state.get_locks().get_registration();
+        loop {
+            // After an eviction there is no registration, so the node would accept the call.
+            state.check_not_fenced()?;
+            let commit = describe_commit(state, &Manifest::default(), state.get_last_edit());
+            let commit = Commit { truncation, stale_count, lock_holder, ..commit };
+            let mut call = PendingCall::new(self.credentials.clone(), Call::Commit(commit));
+            match self.shared.connection.send_call(&mut call).await {
+                // A release does not wait for this call. The second attempt names no holder, so no release can fail it.
+                Err(Error::Namespace(NamespaceError::LocksLost))
+                    if lock_holder.is_some() && lock_holder != state.get_locks().get_registration() =>
+                {
+                    lock_holder = None
+                }
+                result => return expect_reply!(result.inspect_err(|&error| state.observe_error(error))?, Commit),
+            }
+        }
     }
 }

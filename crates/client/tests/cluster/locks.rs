@@ -8,7 +8,7 @@ use futures_util::FutureExt;
 use futures_util::future::{join, join_all};
 use pandofs_client::limits::MAX_LOCKS_PER_HOLDER;
 use pandofs_client::{
-    Client, Credentials, Error, File, FileLock, LeasePolicy, LockOwner, LockRange, NamespaceError, OpenOptions,
+    Client, Credentials, Error, File, FileLock, Inode, LeasePolicy, LockOwner, LockRange, NamespaceError, OpenOptions,
 };
 use pandofs_protocol::LOCK_LEASE;
 use pandofs_runtime_sim::Process;
@@ -54,6 +54,14 @@ impl Fixture {
             status.latencies.mutations.bucket_counts.iter().sum::<u64>()
         };
         join_all(self.cluster.layout.list_nodes(AUSTIN).map(count_at_node)).await.into_iter().sum()
+    }
+
+    /// Starts `call` while all nodes are down. Its request reaches a node only after the next poll of `call`.
+    async fn start_delayed_call(&self, call: impl Future<Output = Result<(), Error>>) {
+        let nodes = (0..3).map(|index| NodeId { site: AUSTIN, index });
+        nodes.clone().for_each(|node| self.cluster.kill_node_with_power_loss(node));
+        self.cluster.administrator.runtime.run_with_timeout(Duration::from_millis(100), call).await.unwrap_err();
+        nodes.for_each(|node| self.cluster.restart_node(node));
     }
 
     pub async fn sleep(&self, duration: Duration) {
@@ -168,6 +176,113 @@ fn an_evicted_client_cannot_commit() {
         assert_eq!(holder.close().await, LOCKS_LOST);
         reopened.close().await.unwrap();
         assert_eq!(fixture.create_client(AUSTIN).read_file(b"f").await.unwrap(), "12");
+    });
+}
+
+#[test]
+fn a_release_that_overtakes_a_truncation_fences_no_handle() {
+    for has_next_holder in [false, true] {
+        run_test(3, async |fixture| {
+            let [contender] = fixture.open_from_clients().await;
+            let client = fixture.create_client(AUSTIN);
+            let holder = open_path(&client, "f", OpenOptions::READ_WRITE).await;
+            let writer = open_path(&client, "f", OpenOptions::WRITE).await;
+            holder.try_lock(EXCLUSIVE).await.unwrap();
+            let mut truncation = pin!(writer.set_size(0));
+            fixture.start_delayed_call(truncation.as_mut()).await;
+            holder.release_owner(OWNER).await.unwrap();
+            if has_next_holder {
+                holder.try_lock(EXCLUSIVE).await.unwrap();
+            }
+
+            assert_eq!(truncation.await, Ok(()));
+            holder.sync().await.unwrap();
+            fixture.sleep(LOCK_LEASE * 2).await;
+            assert_eq!(contender.try_lock(EXCLUSIVE).await.err(), has_next_holder.then_some(Error::Locked));
+            assert_eq!(fixture.create_client(AUSTIN).read_file(b"f").await.unwrap(), "");
+        });
+    }
+}
+
+#[test]
+fn a_commit_that_names_a_released_holder_keeps_the_next_lock() {
+    run_test(3, async |fixture| {
+        let [contender] = fixture.open_from_clients().await;
+        let client = fixture.create_client(AUSTIN);
+        let holder = open_path(&client, "f", OpenOptions::READ).await;
+        let writer = open_path(&client, "f", OpenOptions::WRITE).await;
+        holder.try_lock(SHARED).await.unwrap();
+        writer.write_at(0, b"1").await.unwrap();
+        let mut commit = pin!(writer.commit_edits());
+        fixture.start_delayed_call(commit.as_mut()).await;
+        // A release does not wait for the commit of abandoned edits.
+        writer.abandon_edits(writer.get_edit_number());
+        holder.release_owner(OWNER).await.unwrap();
+        holder.try_lock(SHARED).await.unwrap();
+
+        let result = commit.await;
+        fixture.sleep(LOCK_LEASE * 2).await;
+        assert_eq!(contender.try_lock(EXCLUSIVE).await, Err(Error::Locked));
+        assert_ne!(result, LOCKS_LOST);
+        assert_eq!(read_whole_file(&holder).await, "0");
+    });
+}
+
+#[test]
+fn an_evicted_client_cannot_truncate() {
+    for awaits_mark in [false, true] {
+        run_test(3, async |fixture| {
+            let [contender] = fixture.open_from_clients().await;
+            let (process, client) = fixture.create_pausable_client();
+            let holder = open_path(&client, "f", OpenOptions::READ_WRITE).await;
+            holder.try_lock(EXCLUSIVE).await.unwrap();
+            let (other_process, other_client) = fixture.create_pausable_client();
+            let options = OpenOptions { truncate: awaits_mark, ..OpenOptions::WRITE };
+            let _other_writer = open_path(&other_client, "f", options).await;
+            other_process.pause();
+            let mut truncation = pin!(holder.set_size(0));
+            if awaits_mark {
+                let runtime = &fixture.cluster.administrator.runtime;
+                runtime.run_with_timeout(Duration::from_millis(100), truncation.as_mut()).await.unwrap_err();
+            }
+
+            process.pause();
+            contender.wait_for_lock(EXCLUSIVE).await.unwrap();
+            contender.write_at(0, b"1").await.and(contender.sync().await).unwrap();
+            process.resume();
+
+            let result = truncation.await;
+            contender.append(b"2").await.and(contender.sync().await).unwrap();
+            assert_eq!(fixture.create_client(AUSTIN).read_file(b"f").await.unwrap(), "12");
+            assert_eq!(result, LOCKS_LOST);
+            assert_eq!(holder.write_at(0, b"stale").await, LOCKS_LOST);
+        });
+    }
+}
+
+#[test]
+fn an_evicted_client_cannot_revive_a_file() {
+    run_test(3, async |fixture| {
+        let [contender] = fixture.open_from_clients().await;
+        let (process, client) = fixture.create_pausable_client();
+        let holder = open_path(&client, "f", OpenOptions::READ_WRITE).await;
+        holder.try_lock(EXCLUSIVE).await.unwrap();
+        fixture.cluster.wait_for_replication().await;
+        fixture.create_client(MUNICH).remove_file(Inode::ROOT, b"f").await.unwrap();
+        fixture.cluster.wait_for_replication().await;
+        holder.write_at(0, b"stale").await.unwrap();
+        // The node answers `Deleted` before the eviction, and the client reads that reply after a renewal has failed.
+        let mut commit = pin!(holder.commit_edits());
+        assert!(commit.as_mut().now_or_never().is_none());
+        fixture.sleep(Duration::from_millis(100)).await;
+
+        process.pause();
+        contender.wait_for_lock(EXCLUSIVE).await.unwrap();
+        process.resume();
+        fixture.sleep(Duration::from_secs(1)).await;
+
+        assert_eq!(commit.await, LOCKS_LOST);
+        assert_eq!(fixture.read_converged_files("").await, []);
     });
 }
 

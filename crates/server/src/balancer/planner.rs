@@ -80,9 +80,18 @@ impl Planner<'_> {
         self.find_status(node_index).is_some_and(|status| status.is_disk_full)
     }
 
+    /// Whether two nodes of `shard` are silent, have a bad disk, or must hear another node before they can vote.
+    ///
     /// A predecessor counts, so this holds until the end of a move.
-    fn may_lack_quorum(&self, placement: &Placement) -> bool {
-        let is_impaired = |&index: &u16| self.find_status(index).is_none_or(|status| status.is_disk_full);
+    fn may_lack_quorum(&self, shard: ShardId) -> bool {
+        let placement = self.map.get_placement(shard);
+        // The extra node of a move does not vote, so its `awaited_nodes` do not count.
+        let is_waiting = |index: u16| {
+            placement.list_voters().contains(&index)
+                && self.find_group(index, shard).is_some_and(|group| !group.awaited_nodes.is_empty())
+        };
+        let is_impaired =
+            |&index: &u16| self.find_status(index).is_none() || self.has_bad_disk(index) || is_waiting(index);
         placement.list_nodes().filter(is_impaired).count() > REPLICA_COUNT / 2
     }
 
@@ -147,9 +156,17 @@ impl Planner<'_> {
                 let is_ready = leaders.any(|index| {
                     self.find_group(index, shard).is_some_and(|group| group.ready_learner_index == Some(node_index))
                 });
+                // A silent voter blocks this move. If it is draining, this move yields to its rebuild once that can start.
+                let is_blocking_rebuild = placement.replicas.iter().enumerate().any(|(other_rank, replica)| {
+                    other_rank != rank
+                        && self.get_state(replica.node_index) == NodeState::Draining
+                        && self.find_status(replica.node_index).is_none()
+                        && self.are_others_voters(shard, other_rank)
+                });
                 if self.get_state(node_index) != NodeState::Active
                     || self.has_bad_disk(node_index)
                     || self.list_other_nodes(shard, rank).any(is_lost)
+                    || is_blocking_rebuild
                 {
                     placement.replica_move = None;
                 } else if let Some(status) = self.find_status(node_index)
@@ -191,11 +208,11 @@ impl Planner<'_> {
     /// Starts the most urgent move: off a dead node, off a full disk of a shard without space, off a draining node, or off
     /// the most loaded one. Returns false if none helps.
     ///
-    /// A shard with two full or silent nodes can lack the quorum to end its move, so those shards have `max_move_count` to themselves.
+    /// A shard without a quorum cannot end its move, so the shards that may lack one have `max_move_count` to themselves.
     fn start_move(&mut self, max_move_count: usize) -> bool {
         let mut move_counts = [0; 2];
-        for placement in self.map.placements.iter().filter(|placement| placement.replica_move.is_some()) {
-            move_counts[usize::from(self.may_lack_quorum(placement))] += 1;
+        for shard in self.layout.list_shards().filter(|&shard| self.map.get_placement(shard).replica_move.is_some()) {
+            move_counts[usize::from(self.may_lack_quorum(shard))] += 1;
         }
         let loads = self.compute_planned_loads();
         let get_load = |index: u16| loads[usize::from(index)];
@@ -203,7 +220,7 @@ impl Planner<'_> {
         let mut candidates = Vec::new();
         for shard in self.layout.list_shards() {
             let placement = self.map.get_placement(shard);
-            if move_counts[usize::from(self.may_lack_quorum(placement))] >= max_move_count {
+            if move_counts[usize::from(self.may_lack_quorum(shard))] >= max_move_count {
                 continue;
             }
             let targets = self.list_targets(placement);

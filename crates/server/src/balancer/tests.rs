@@ -201,6 +201,56 @@ fn the_move_of_a_shard_with_a_full_and_a_dead_node_leaves_room_for_a_rebuild() {
     assert_eq!(plan_map(&create_layout(9), &map, &observations, 1).count_moves(), 2);
 }
 
+/// A map of nine nodes in which shard 1 moves rank 0, and the nodes of that shard: by rank, then the learner.
+fn create_map_with_move() -> (SiteMap, Vec<u16>) {
+    let mut map = create_map(9);
+    let node_index = (0..9).find(|&index| map.placements[1].find_rank(index).is_none()).unwrap();
+    map.placements[1].replica_move = Some(ReplicaMove::Learning { rank: 0, node_index });
+    let nodes = Vec::from_iter(map.placements[1].list_nodes());
+    (map, nodes)
+}
+
+#[test]
+fn the_move_of_a_shard_with_a_failing_disk_and_a_dead_node_does_not_block_a_rebuild() {
+    let (map, nodes) = create_map_with_move();
+    for (is_disk_failing, expected_count) in [(false, 1), (true, 2)] {
+        let mut observations = Vec::from_iter((0..9).map(|index| observe_node(&map, index, index == nodes[0])));
+        observations[usize::from(nodes[1])].is_disk_failing = is_disk_failing;
+        assert_eq!(plan_map(&create_layout(9), &map, &observations, 1).count_moves(), expected_count);
+    }
+}
+
+#[test]
+fn the_move_of_a_shard_whose_voter_awaits_a_dead_node_does_not_block_a_rebuild() {
+    let (map, nodes) = create_map_with_move();
+    for (waiting_index, expected_count) in [(nodes[3], 1), (nodes[1], 2)] {
+        let mut observations = Vec::from_iter((0..9).map(|index| observe_node(&map, index, index == nodes[0])));
+        let groups = &mut observations[usize::from(waiting_index)].status.as_mut().unwrap().groups;
+        let group = groups.iter_mut().find(|group| group.shard == ShardId(1)).unwrap();
+        (group.is_voter, group.awaited_nodes) = (false, vec![nodes[0]]);
+        assert_eq!(plan_map(&create_layout(9), &map, &observations, 1).count_moves(), expected_count);
+    }
+}
+
+#[test]
+fn a_move_is_cancelled_for_the_rebuild_of_a_silent_draining_voter() {
+    for (state, is_silent, is_source_dead, expected_rank) in [
+        (NodeState::Active, true, false, 0),
+        (NodeState::Draining, false, false, 0),
+        (NodeState::Draining, true, true, 0),
+        (NodeState::Draining, true, false, 1),
+    ] {
+        let (mut map, nodes) = create_map_with_move();
+        map.nodes[usize::from(nodes[1])].state = state;
+        let mut observations =
+            Vec::from_iter((0..9).map(|index| observe_node(&map, index, is_source_dead && index == nodes[0])));
+        observations[usize::from(nodes[1])].status.take_if(|_| is_silent);
+        let planned = plan_map(&create_layout(9), &map, &observations, usize::MAX);
+        let rank = planned.placements[1].replica_move.map(ReplicaMove::get_rank);
+        assert_eq!(rank, Some(expected_rank), "state={state:?} is_silent={is_silent} is_source_dead={is_source_dead}");
+    }
+}
+
 #[test]
 fn a_recently_full_node_receives_a_rebuilt_replica_but_none_for_an_even_load() {
     let map = apply_change(&create_map(3), &create_addition(3), None).unwrap();

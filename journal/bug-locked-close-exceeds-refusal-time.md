@@ -8,6 +8,6 @@ when it starts. P1 promises 15 s. Without a lock it takes at most 12 s.
 **Cause.** `flush_file` first waits for `release_owner`, for `CALL_TIMEOUT`. That timeout does not pass through the outage detector, so it starts no
 refusal period. `flush_file` then calls `sync`, which waits for up to `CALL_TIMEOUT` again. By the code, `File::close` does the same.
 
-**Suggested fix.** Skip the `sync` if the release has timed out. The release commits the same edits, and continues in the background.
+**Open.** No fix has been tried. A candidate: skip the `sync` if the release has timed out. The release commits the same edits, and continues in the background.
 
-**Test.** The case `locked_close_exceeds_refusal_time`.
+**Test.** The case `locked_close_exceeds_refusal_time`, an expected failure.

@@ -5,6 +5,7 @@
 //! only insert such rows and the shard's leader only deletes them, so they need no lock.
 //!
 //! A local call records the names that it takes only if that could separate an incomplete file from its fallback.
+//! A purge records the last owner, group and mode of its file, which also restrict the file's displaced versions.
 
 use std::collections::BTreeMap;
 use std::rc::Rc;
@@ -13,7 +14,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use pandofs_crdt::{
     Change, DirectoryChange, DirectoryRecord, FileChange, FileKind, FileRecord, FileTime, Inode, Location, Operation,
-    Plan, Timestamp, Version,
+    Ownership, Plan, Timestamp, Version,
 };
 use pandofs_protocol::{DisplacedVersion, Displacement};
 use pandofs_runtime::codec::encode;
@@ -185,6 +186,28 @@ pub(crate) fn record_local_overwrites(state: &NodeState, store: &Store, plan: &P
         if !displacements.is_empty() {
             transaction.write(shard, create_row(store.site, inode.0, &displacements));
         }
+    }
+}
+
+/// The last ownership of a purged file, as a displacement without a location or content. `None` if it has never changed.
+pub(crate) fn describe_final_ownership(inode: Inode, record: &FileRecord) -> Option<Displacement> {
+    let mut assignments = record.attributes.ownership.list_current_assignments();
+    let has_changed = record.kind == FileKind::Regular && assignments.any(|(timestamp, ..)| timestamp.is_some());
+    let head = record.get_head_version().filter(|_| has_changed)?;
+    let version = DisplacedVersion { manifest: Bytes::new(), ..describe_version(record, head) };
+    Some(Displacement { inode, time: record.changed_at, location: None, version: Some(version) })
+}
+
+/// `None` unless `displacement` is a result of [`describe_final_ownership`].
+pub(crate) fn get_final_ownership(displacement: &Displacement) -> Option<Ownership> {
+    let version = displacement.version.as_ref()?;
+    (displacement.location.is_none() && version.manifest.is_empty()).then_some(version.ownership)
+}
+
+/// The rows have the local origin, so they are released no earlier than any older displacement.
+pub(crate) fn record_final_ownerships(store: &Store, displacements: &[Displacement], writes: &mut WriteBatch) {
+    for row in displacements.chunks(ROW_BYTES / FIXED_BYTES) {
+        writes.push(create_row(store.site, store.router.clock.generate_timestamp(), row));
     }
 }
 

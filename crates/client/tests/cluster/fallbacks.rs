@@ -687,6 +687,34 @@ fn a_restriction_that_races_the_rename_of_a_former_file_is_kept() {
 }
 
 #[test]
+fn a_restriction_of_a_former_file_outlasts_its_purge() {
+    // The scripts of munich, of austin at the same time, and of austin later, and the expected mode.
+    for (remote_script, concurrent_script, later_script, expected_mode) in [
+        ("mv f old", "sleep 0", "chmod old 600; rm old", 0o600),
+        ("chmod f 600", "rm f", "sleep 0", 0o600),
+        ("chmod f 600; chmod f 644; mv f old", "sleep 0", "rm old", 0o644),
+    ] {
+        run_test(10, async |fixture| {
+            let [reader, writer] = [AUSTIN, MUNICH].map(|site| fixture.create_client(site));
+            // austin records its own unlink only for a version of another site.
+            run_script(&fixture, if concurrent_script == "rm f" { &writer } else { &reader }, "", "write f").await;
+            fixture.cluster.wait_for_replication().await;
+            fixture.cluster.simulation.drop_wan_file_data();
+            run_script(&fixture, &writer, "", remote_script).await;
+            run_script(&fixture, &reader, "", &format!("{concurrent_script}; sleep 2; {later_script}; sleep 20")).await;
+            run_script(&fixture, &writer, "", "write f; sleep 90").await;
+            let user = reader.with_credentials(Credentials::new(1, 1, Vec::new()));
+            let file = user.get_incomplete_file(Inode::ROOT, b"f").await.unwrap().unwrap();
+            let is_recoverable = user.find_last_complete_version(&file).await.unwrap().is_some();
+            assert_eq!(is_recoverable, expected_mode == 0o644, "{remote_script}");
+            retire_munich(&fixture).await;
+            let attributes = reader.lookup(Inode::ROOT, b"f").await.unwrap();
+            assert_eq!((attributes.size, attributes.mode), (16_000, expected_mode), "{remote_script}");
+        });
+    }
+}
+
+#[test]
 fn a_fragment_of_the_lost_version_does_not_replace_the_old_content() {
     let (old, first, large) = (generate_content("old"), generate_content("first"), generate_content("rest").repeat(8));
     let appended = [&first[..], &first].concat();

@@ -15,6 +15,7 @@ use pandofs_transport::{ShardId, SiteId};
 use super::peer::RowPage;
 use crate::file::{File, decode_record_row};
 use crate::permissions::User;
+use crate::retention::get_final_ownership;
 use crate::rows::{Header, RowKey, decode_stored, ranges};
 use crate::service::{Failure, NamespaceService};
 
@@ -110,6 +111,17 @@ impl NamespaceService {
                 let inode = displacement.location.as_ref().map_or(displacement.inode, |location| location.parent);
                 let is_named = displacement.location.as_ref().is_some_and(|location| names.contains(&location.name));
                 if !is_named && !is_origin_selected && !inodes.contains(&displacement.inode) {
+                    continue;
+                }
+                // A purged file has no path to check. Without read access, the user gets a change of access below.
+                if let Some(ownership) = get_final_ownership(&displacement)
+                    && user.check_access(ownership, FileKind::Regular, AccessMask::READ).is_ok()
+                {
+                    if inodes.contains(&displacement.inode)
+                        && (user.is_root_trusted || user.has_owner_rights(ownership))
+                    {
+                        displacements.push((origin, displacement));
+                    }
                     continue;
                 }
                 if let Some(version) = &displacement.version

@@ -860,6 +860,71 @@ fn sync_skips_the_files_of_temporary_directories_although_they_have_one_name() {
 }
 
 #[test]
+fn a_synced_version_that_the_target_has_deleted_survives_without_its_successor() {
+    for trigger in ["partition", "reader", "append"] {
+        run_test_with_sites(33, &["austin", "munich", "sydney"], Default::default(), async |fixture| {
+            let (cluster, [austin, munich]) =
+                (&fixture.cluster, [AUSTIN, MUNICH].map(|site| fixture.create_client(site)));
+            cluster.wait_for_replication().await;
+            if trigger == "partition" {
+                cluster.simulation.partition_sites(&[&[AUSTIN, MUNICH], &[SYDNEY]]);
+            }
+            let (content, successor) = (fixture.start_transfer().await, fixture.generate_bytes(4 * FILE_BYTES));
+            let _handle =
+                if trigger == "reader" { Some(open_path(&munich, "f", OpenOptions::READ).await) } else { None };
+            let replace_file = async {
+                cluster.simulation.sleep(Duration::from_secs(2)).await;
+                if trigger == "append" {
+                    let file = open_path(&austin, "f", OpenOptions::WRITE).await;
+                    file.append(b"verified").await.unwrap();
+                    file.close().await.unwrap();
+                }
+                austin.write_file(b"successor", &successor).await.unwrap();
+                wait_for_merges(&cluster.administrator, &[AUSTIN], MUNICH, TIMEOUT).await.unwrap();
+                munich.remove_file(Inode::ROOT, b"f").await.unwrap();
+            };
+            join(fixture.sync_austin(), replace_file).await;
+            cluster.layout.list_nodes(AUSTIN).for_each(|node| cluster.kill_node(node));
+            cluster.simulation.heal_network();
+            // Exceeds the retention time.
+            cluster.simulation.sleep(TIMEOUT).await;
+            fixture.destroy_austin().await;
+            let saved = munich.read_file(b"lost+found-austin/f").await.unwrap_or_default();
+            let has_successor = munich.read_file(b"successor").await.unwrap() == successor;
+            assert!(has_successor || saved.starts_with(&content), "{trigger}");
+        });
+    }
+}
+
+#[test]
+fn sync_ends_beside_a_writer_whose_files_the_target_deletes_and_one_of_them_survives() {
+    run_test(33, async |fixture| {
+        let (cluster, [austin, munich]) = (&fixture.cluster, [AUSTIN, MUNICH].map(|site| fixture.create_client(site)));
+        let files = RefCell::new(vec![("f".to_string(), fixture.start_transfer().await)]);
+        let rotate_files = Box::pin(async {
+            for index in 0_usize.. {
+                cluster.simulation.sleep(SAVE_INTERVAL).await;
+                let (name, content) = (index.to_string(), fixture.generate_bytes(FILE_BYTES));
+                let previous_name = files.borrow()[index].0.clone();
+                files.borrow_mut().push((name.clone(), content.clone()));
+                austin.write_file(name.as_bytes(), &content).await.unwrap();
+                wait_for_merges(&cluster.administrator, &[AUSTIN], MUNICH, TIMEOUT).await.unwrap();
+                munich.remove_file(Inode::ROOT, previous_name.as_bytes()).await.unwrap();
+            }
+        });
+        select(pin!(fixture.sync_austin()), rotate_files).await;
+        fixture.destroy_austin().await;
+        let mut has_complete_file = false;
+        for (name, content) in files.take() {
+            for path in [format!("lost+found-austin/{name}"), name] {
+                has_complete_file |= munich.read_file(path.as_bytes()).await.is_ok_and(|actual| actual == content);
+            }
+        }
+        assert!(has_complete_file);
+    });
+}
+
+#[test]
 fn sync_waits_for_the_successor_of_a_version_that_the_target_has_deleted() {
     run_test(33, async |fixture| {
         let (cluster, munich) = (&fixture.cluster, fixture.create_client(MUNICH));

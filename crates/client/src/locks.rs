@@ -422,7 +422,7 @@ impl Client {
         loop {
             let result = send().await;
             if !matches!(result, Err(Error::Unavailable { .. } | Error::OutcomeUnknown { .. })) {
-                return result.inspect_err(|error| state.observe_error(*error));
+                return result;
             } else if runtime.get_monotonic_time() >= deadline {
                 state.forget_locks();
                 return result;
@@ -483,7 +483,8 @@ impl Client {
             locks,
         };
         let mut call = PendingCall::new(self.credentials.clone(), Call::SetLocks(request));
-        let reply = self.repeat_call(state, async || self.shared.connection.send_call(&mut call).await).await?;
+        let result = self.repeat_call(state, async || self.shared.connection.send_call(&mut call).await).await;
+        let reply = result.inspect_err(|&error| state.observe_error(error))?;
         let outcome = expect_reply!(reply, Locks)?;
         if let (LockOutcome::Granted { inode, .. }, None) = (outcome, current) {
             let registration = LockRegistration { inode, holder };

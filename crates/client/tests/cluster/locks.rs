@@ -229,6 +229,26 @@ fn a_commit_that_names_a_released_holder_keeps_the_next_lock() {
 }
 
 #[test]
+fn a_release_on_a_fenced_file_keeps_the_locks_of_other_owners() {
+    run_test(3, async |fixture| {
+        let [contender] = fixture.open_from_clients().await;
+        let client = fixture.create_client(AUSTIN);
+        let reader = open_path(&client, "f", OpenOptions::READ).await;
+        let writer = open_path(&client, "f", OpenOptions::READ_WRITE).await;
+        reader.try_lock(SHARED).await.unwrap();
+        writer.try_lock(FileLock { owner: LockOwner::Fcntl(2), ..SHARED }).await.unwrap();
+        writer.write_at(0, b"1").await.unwrap();
+        assert_eq!(writer.revoke_locks().await, LOCKS_LOST);
+
+        fixture.sleep(LOCK_LEASE * 2).await;
+        assert_eq!(contender.try_lock(EXCLUSIVE).await, Err(Error::Locked));
+        assert_eq!(reader.release_owner(OWNER).await, LOCKS_LOST);
+        contender.try_lock(EXCLUSIVE).await.unwrap();
+        assert_eq!(read_whole_file(&contender).await, "0");
+    });
+}
+
+#[test]
 fn an_evicted_client_cannot_truncate() {
     for awaits_mark in [false, true] {
         run_test(3, async |fixture| {

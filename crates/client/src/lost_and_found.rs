@@ -2,12 +2,9 @@
 //!
 //! No path connects `f.gz` to the `f` that `gzip` then deleted, or a new release to the old one behind a symbolic link. But
 //! each such version was current at the time of a lost write, which may have been its only successor.
-//!
-//! The same holds for a recent version of the lost site that a survivor has displaced: `sync` and the lag count it as held.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
-use std::slice;
 
 use bytes::Bytes;
 use futures_util::{StreamExt, TryStreamExt, stream};
@@ -30,8 +27,6 @@ struct Candidate<'a> {
     inode: Inode,
     version: &'a DisplacedVersion,
     displaced_at: u64,
-    /// Contains its displacement.
-    history: &'a History,
     /// If not, it is saved only if its path has what can be the start of a rewrite.
     precedes_loss: bool,
 }
@@ -62,21 +57,11 @@ impl Client {
         let mut history = History::default();
         history.load(site_clients, DisplacementFilter { origins: vec![site], ..Default::default() }).await?;
         let mut loss_times = BTreeSet::from_iter(files.iter().map(|file| file.version.time));
-        let survivor_history = self.load_survivor_history(site, site_clients).await?;
-        if includes_displaced && !(history.versions.is_empty() && survivor_history.versions.is_empty()) {
+        if includes_displaced && !history.versions.is_empty() {
             loss_times.extend(self.list_displaced_losses(site, &history, site_clients).await?);
         }
         history.load_placements(self, []).await?;
-        let mut candidates = self.list_predecessors(&history, &mut loss_times, site_clients).await?;
-        let get_key = |candidate: &Candidate| (candidate.inode, candidate.version.timestamp);
-        let indices = BTreeMap::from_iter(candidates.iter().map(get_key).zip(0_usize..));
-        let survivor_candidates = self.list_predecessors(&survivor_history, &mut loss_times, site_clients).await?;
-        for candidate in survivor_candidates.into_iter().filter(|each| each.precedes_loss) {
-            match indices.get(&get_key(&candidate)) {
-                Some(&index) => candidates[index].precedes_loss = true,
-                None => candidates.push(candidate),
-            }
-        }
+        let mut candidates = self.list_predecessors(&history, loss_times, site_clients).await?;
         let mut restored = BTreeMap::<Inode, Vec<&Manifest>>::new();
         let mut restored_occupants = BTreeSet::new();
         for (file, fallback) in files.iter().zip(fallbacks) {
@@ -96,7 +81,7 @@ impl Client {
             let is_needed = candidate.precedes_loss
                 || restored.is_none()
                     && self.has_smaller_successor(candidate.inode, candidate.version, &history, &successors).await?;
-            if is_needed { self.find_former_path(candidate, restored).await } else { Ok(None) }
+            if is_needed { self.find_former_path(candidate, restored, &history).await } else { Ok(None) }
         });
         let paths: Vec<_> = paths.buffered(FILE_CONCURRENCY).try_collect().await?;
         let mut directories = BTreeMap::<Bytes, Vec<_>>::new();
@@ -125,22 +110,6 @@ impl Client {
             stream::iter(versions).map(Ok).try_for_each_concurrent(FILE_CONCURRENCY, save_version).await?;
         }
         Ok(())
-    }
-
-    /// The versions of `site` that the sites of `site_clients` have displaced. Each reports only its own calls, which it records
-    /// only for recent versions. So the result omits the old files that users have deleted during the outage of `site`.
-    async fn load_survivor_history(&self, site: SiteId, site_clients: &[Client]) -> Result<History, Error> {
-        let mut history = History::default();
-        for client in site_clients {
-            let filter = DisplacementFilter { origins: vec![client.get_site()], ..Default::default() };
-            history.load(slice::from_ref(client), filter).await?;
-        }
-        history.versions.retain(|_, versions| {
-            versions.retain(|(version, _)| version.timestamp.origin == site);
-            !versions.is_empty()
-        });
-        history.load_placements(self, []).await?;
-        Ok(history)
     }
 
     /// The times of the lost writes of `site` that the survivors have displaced. It omits a file that has one of the versions
@@ -177,11 +146,11 @@ impl Client {
     }
 
     /// The complete versions in `history`. Those precede a loss that were current at a lost write: at one of `loss_times`, or at
-    /// that of another such version that is incomplete, which is added to `loss_times`.
+    /// that of another such version that is incomplete.
     async fn list_predecessors<'a>(
         &self,
         history: &'a History,
-        loss_times: &mut BTreeSet<u64>,
+        mut loss_times: BTreeSet<u64>,
         site_clients: &[Client],
     ) -> Result<Vec<Candidate<'a>>, Error> {
         let mut candidates = Vec::new();
@@ -191,7 +160,6 @@ impl Client {
                 inode,
                 version,
                 displaced_at: *time,
-                history,
                 precedes_loss: false,
             }));
         }
@@ -223,8 +191,9 @@ impl Client {
         &self,
         candidate: &Candidate<'_>,
         restored: Option<&Vec<&Manifest>>,
+        history: &History,
     ) -> Result<Option<(Bytes, Bytes)>, Error> {
-        let &Candidate { inode, version, displaced_at, history, .. } = candidate;
+        let &Candidate { inode, version, displaced_at, .. } = candidate;
         let mut current = None;
         if restored.is_none() {
             let file = ignore_inaccessible(self.fetch_file(inode, AccessMask::READ, false).await)?;

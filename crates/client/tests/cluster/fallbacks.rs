@@ -267,14 +267,6 @@ fn what_was_displaced_after_a_lost_write_is_saved_if_no_file_falls_back_to_it() 
 }
 
 #[test]
-fn a_version_that_a_survivor_has_deleted_is_saved_only_if_it_is_recent_and_precedes_a_lost_write() {
-    let saved = ("lost+found-munich/d/f", Some("d/f"));
-    check_retirement("mkdir d; write d/f", "write z", "rm d/f; rmdir d", &[saved, ("z", None)]);
-    check_retirement("mkdir d; write d/f", "sleep 0", "rm d/f", &[]);
-    check_retirement("mkdir d; write d/f; sleep 60", "write z", "rm d/f", &[("z", None)]);
-}
-
-#[test]
 fn a_lost_version_counts_after_a_survivor_has_discarded_its_conflict_copy() {
     for reaction in ["rm COPY", "write COPY", "write t; mv t COPY"] {
         run_test(16, async |fixture| {

@@ -123,7 +123,7 @@ impl Fetcher {
             } else if is_replaced_by_origin && (is_awaited || is_pinned) {
                 Some(FetchReason::Sync)
             } else {
-                // A version that this site has deleted survives only in `lost+found`, so a `sync` prefers its successor.
+                // No site retains a version that it has deleted itself, so a `sync` needs its successor instead.
                 (gaps.has_barrier(&gap)
                     || is_replaced_by_origin && gaps.has_awaited_position(gap.clone())
                     || is_expired && is_rewritten

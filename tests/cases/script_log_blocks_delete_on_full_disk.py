@@ -27,13 +27,17 @@ def check_removal(work_directory: Path) -> Result:
     (work_directory / "cluster").mkdir()
     run_command("mount", "-t", "tmpfs", "-o", "size=900m", "tmpfs", work_directory / "cluster")
     mount = Cluster(work_directory, "--sites 1 --shards 2").get_mount("austin")
+    command = "printf %s $(seq 20000)" if IS_CONTROL else "seq 20000"
+    script = f"exec 3>&1 >log 2>/dev/null; echo opened >&3; read; echo start; {command}; echo written >&3; sleep 120; true"
+    job = subprocess.Popen(["bash", "-c", script], cwd=mount, user=WRITER_UID, stdin=subprocess.PIPE, stdout=subprocess.PIPE)
+    assert job.stdin is not None and job.stdout is not None
+    # The nodes refuse a create once they have noticed the filler.
+    assert job.stdout.readline() == b"opened\n"
     fill_disks(mount)
     # This takes more space than the collection of the refused writes frees, and less than the reserve.
     (work_directory / "cluster" / "filler").write_bytes(bytes(20 * MIB))
-    command = "printf %s $(seq 20000)" if IS_CONTROL else "seq 20000"
-    script = f"exec 3>&1 >log 2>/dev/null; echo start; {command}; echo written >&3; sleep 120; true"
-    job = subprocess.Popen(["bash", "-c", script], cwd=mount, user=WRITER_UID, stdout=subprocess.PIPE)
-    assert job.stdout is not None and job.stdout.readline()
+    job.stdin.close()
+    assert job.stdout.readline() == b"written\n"
     # The mount caches the lineage of the exited command for 1 s.
     time.sleep(2)
     for attempt in range(1, 11):

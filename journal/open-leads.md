@@ -8,7 +8,7 @@ Model testers noted these from reading the code, or saw them once. Each still ha
 | Lag | Rewritten files of 1.1 MB lagged up to 173 s beside a writer of small files that filled the link. A nearly full site had not caught up 50 s after rewrites of 6 MiB ended |
 | Merges | Shrinking an extended attribute gives `ENOSPC` once a merge has exceeded 128 KiB. In 8 random trees an overwritten version remained |
 | Mounts | A shared `flock` and a read take 1 to 2 s beside an appender, while another mount keeps truncating. Truncations by path hung once in about 20 random runs, before two of their deadlocks were fixed |
-| Locks | An evicted holder's `ftruncate` that races its own unlock succeeds under the next holder's lock, if that has not saved yet |
+| Locks | An evicted holder's `ftruncate` that races its own unlock succeeds under the next holder's lock, if that has not saved yet. A new `open` on a mount that was paused for 17 s sometimes gives `EIO` |
 | Moves | A learner that is silent for one round may let over four moves run. A move whose only target fills up may restart without end |
 | Checkers | No history covers permissions, the loss of a site, or full and corrupt disks |
 | Retirement | The error for an unsaved truncation may name the wrong file after a name clash. Killing the command repeatedly left `NAME.lost-INODE` files, twice in a large run. It can print "reverted" for a file that a user has just overwritten |

@@ -14,7 +14,7 @@
 **Cost.** Each page inside a large group of a union reads the whole group.
 
 **What remains.** Those conflicts are read without yielding, and the whole group until a changed union has been scanned:
-with 250,000 clashes, the `rm` of `many_clashes_in_name_group_stall_calls` took 1.9 s of the 2 s allowed, in one run of a debug build. Reading in time slices was rejected by reading, because the locks of a call expire
+with 250,000 clashes, the `rm` of `many_clashes_in_name_group_stall_calls` took 1.9 s of the 2 s allowed in its first run, but 4.6 to 9.1 s in three later ones, of which that on an idle machine took 8.0 s. Reading in time slices was rejected by reading, because the locks of a call expire
 after 1 s. An index of conflicts by literal name and by inode would need a migration, and was not built.
 
 **Tests.** `calls_on_a_clash_in_a_large_name_group_read_only_its_conflicts`, `common_prefix_stalls_merges`, `large_name_group_is_unlistable`, `queries_return_bounded_parts_of_a_large_name_group` and

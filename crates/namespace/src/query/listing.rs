@@ -13,7 +13,7 @@ use pandofs_crdt::{Entry, FileKind, combine_entries};
 use pandofs_protocol::limits::MAX_PAGE_ENTRIES;
 use pandofs_protocol::{AccessMask, DirectoryEntry, DirectoryPage, Error, Inode, ListDirectory, ListingId, NameHash};
 use pandofs_runtime::probe;
-use pandofs_storage::{ScanLimit, TableSnapshot};
+use pandofs_storage::{KeyRange, ScanLimit, TableSnapshot};
 use pandofs_store::{Row, SnapshotId, StoreError};
 use pandofs_transport::ShardId;
 
@@ -31,10 +31,10 @@ const MAX_LISTING_COUNT: usize = 4096;
 const GROUP_PAGE_FACTOR: usize = 8;
 
 /// The snapshot of one partition.
-struct Part {
-    shard: ShardId,
+pub(super) struct Part {
+    pub shard: ShardId,
     /// The directory, or the members of its union, oldest first. Those without rows are left out.
-    members: Vec<(Inode, SnapshotId)>,
+    pub members: Vec<(Inode, SnapshotId)>,
 }
 
 /// In partition order.
@@ -91,7 +91,12 @@ impl NamespaceService {
             }
         }
         probe!("namespace.listing_resumed_on_new_snapshot" if request.cursor != NameHash::START);
-        let parts = self.create_directory_snapshot(home, request.directory).await?;
+        // Only the headers of the home partition are needed.
+        let get_range = |shard, member| match shard == home {
+            true => ranges::get_partition_range(member),
+            false => ranges::get_entry_range(member, NameHash::START),
+        };
+        let parts = self.create_directory_snapshot(home, request.directory, get_range).await?;
         let listing = self.listings.borrow_mut().insert(request.directory, parts);
         listing.unfinished_parts.update(|parts| parts & u32::MAX << self.get_part_index(&listing, request.cursor));
         self.continue_listing(user, request, &listing).await
@@ -102,13 +107,19 @@ impl NamespaceService {
         if listing.parts.len() > 1 { self.state.shards.get_partition_index(cursor) } else { 0 }
     }
 
-    async fn create_directory_snapshot(&self, home: ShardId, directory: Inode) -> Result<Parts, StoreError> {
+    /// `get_range` gives the rows of a member that the snapshot of a shard must contain.
+    pub(super) async fn create_directory_snapshot(
+        &self,
+        home: ShardId,
+        directory: Inode,
+        get_range: impl Fn(ShardId, Inode) -> KeyRange + Copy,
+    ) -> Result<Parts, StoreError> {
         loop {
             // The layout of the directory is known only from the snapshot, so it is guessed, and checked afterwards.
             let get_layout = || (self.state.get_union(home, directory), self.state.is_split(home, directory));
             let (union, is_split) = get_layout();
             let members = union.as_ref().map_or(slice::from_ref(&directory), |union| &union.members);
-            let parts = self.create_member_snapshots(home, members, is_split).await?;
+            let parts = self.create_member_snapshots(home, members, is_split, get_range).await?;
             // The snapshots wait only for writers of their ranges, which do not contain the `Union` row. A prepared merge
             // that changes it can be visible already, on another shard or through an earlier leader.
             let result = self.store.reads.wait_for_prepared_holders(home, get_header_lock(directory)).await;
@@ -125,16 +136,12 @@ impl NamespaceService {
         home: ShardId,
         members: &[Inode],
         is_split: bool,
+        get_range: impl Fn(ShardId, Inode) -> KeyRange + Copy,
     ) -> Result<Parts, StoreError> {
         if let ([directory], false) = (members, is_split) {
-            let id = self.store.reads.create_snapshot(home, ranges::get_partition_range(*directory)).await?;
+            let id = self.store.reads.create_snapshot(home, get_range(home, *directory)).await?;
             return Ok(vec![Part { shard: home, members: vec![(*directory, id)] }]);
         }
-        // Only the headers of the home partition are needed.
-        let get_range = |shard, member| match shard == home {
-            true => ranges::get_partition_range(member),
-            false => ranges::get_entry_range(member, NameHash::START),
-        };
         let shards = self.state.shards.list_partition_shards(members[0], is_split);
         let ranges = shards.clone().flat_map(|shard| members.iter().map(move |&each| (shard, get_range(shard, each))));
         let snapshots = self.create_snapshot_parts(ranges).await?;
@@ -151,7 +158,12 @@ impl NamespaceService {
         self.close_snapshot_parts(others).await;
     }
 
-    fn read_snapshot_header(&self, shard: ShardId, id: SnapshotId, directory: Inode) -> Result<Header, StoreError> {
+    pub(super) fn read_snapshot_header(
+        &self,
+        shard: ShardId,
+        id: SnapshotId,
+        directory: Inode,
+    ) -> Result<Header, StoreError> {
         let value =
             self.store.reads.read_snapshot(shard, id, |snapshot| snapshot.get(&RowKey::Header(directory).encode()))?;
         Ok(Header::decode(directory, value.as_deref()))

@@ -6,17 +6,19 @@
 use std::cell::Cell;
 use std::rc::{Rc, Weak};
 
-use futures_util::future::{try_join, try_join_all};
+use futures_util::future::try_join_all;
 use pandofs_protocol::{Error, Inode, Reply, Response};
 use pandofs_runtime::{HashMap, probe};
-use pandofs_store::StoreError;
+use pandofs_storage::KeyRange;
+use pandofs_store::{SnapshotId, StoreError};
 use pandofs_transport::ShardId;
 use tokio::sync::Mutex;
 
 use super::QueryResult;
+use super::listing::Part;
 use super::peer::PeerRequest;
 use super::point::PointReader;
-use crate::rows::Header;
+use crate::rows::{Header, RowKey};
 use crate::service::{NamespaceService, create_response};
 
 const MIN_PRUNED_COUNT: usize = 64;
@@ -65,20 +67,36 @@ impl NamespaceService {
             let mut reader = PointReader { view, state: &self.state, shard: home };
             Ok((reader.read_current_header(directory)?, reader.get_union(directory)))
         });
-        let request = PeerRequest::ReadHeader(directory);
-        let read_others = |is_split| {
-            let others = self.state.shards.list_partition_shards(directory, is_split).skip(1);
-            try_join_all(others.map(|shard| self.call_peer::<Header>(shard, &request)))
-        };
-        let was_split = self.state.is_split(home, directory);
-        let ((mut header, union), mut others) = try_join(read_home, read_others(was_split)).await?;
+        let (mut header, mut union) = read_home.await?;
+        if header.is_split {
+            // One transaction can change the headers of several partitions.
+            let get_range = |_, member| KeyRange::with_prefix(RowKey::Header(member).encode());
+            let parts = self.create_directory_snapshot(home, directory, get_range).await?;
+            union = self.state.get_union(home, directory);
+            let take_header = async |part: Part| match part.members.is_empty() {
+                true => Ok(Header::default()),
+                false => self.call_peer::<Header>(part.shard, &PeerRequest::TakeHeader(part.members)).await,
+            };
+            let mut headers = try_join_all(parts.into_iter().map(take_header)).await?;
+            header = headers.remove(0);
+            if header.is_known() {
+                headers.iter().for_each(|other| header.attributes.merge(&other.attributes));
+            }
+        }
         if !header.is_known() {
             return Err(Error::StaleInode.into());
-        } else if header.is_split != was_split {
-            others = read_others(header.is_split).await?;
         }
-        others.iter().for_each(|other| header.attributes.merge(&other.attributes));
         Ok(Reply::Attributes(header.to_attributes(directory, union.as_deref())))
+    }
+
+    pub(super) fn take_header(&self, shard: ShardId, members: &[(Inode, SnapshotId)]) -> Result<Header, StoreError> {
+        let headers = members.iter().map(|&(member, id)| self.read_snapshot_header(shard, id, member));
+        let headers: Result<Vec<_>, _> = headers.collect();
+        members.iter().for_each(|&(_, id)| self.store.reads.close_snapshot(shard, id));
+        Ok(match &headers?[..] {
+            [header] => header.clone(),
+            headers => Header::combine_members(headers.iter()),
+        })
     }
 
     pub(super) async fn read_header(&self, shard: ShardId, directory: Inode) -> Result<Header, StoreError> {

@@ -44,6 +44,8 @@ pub(crate) enum PeerRequest {
     IsInactive(Inode),
     /// `()`.
     KeepParent(Location),
+    /// `Header`, combined from the snapshots of these members, which are then closed.
+    TakeHeader(Vec<(Inode, SnapshotId)>),
 }
 
 #[derive(Serialize, Deserialize)]
@@ -92,6 +94,7 @@ impl NamespaceService {
             PeerRequest::KeepParent(location) => {
                 encode_result(Box::pin(self.run_internal_call(shard, &KeepParent { location })).await.map(drop))
             }
+            PeerRequest::TakeHeader(members) => encode_result(self.take_header(shard, &members)),
             PeerRequest::WaitForUnionScans => encode_result(self.wait_for_union_scans(shard).await),
         }
     }

@@ -1,13 +1,16 @@
 //! A merge that changes a listing changes the mtime, the ctime and the size of its directory.
 
 use std::collections::BTreeMap;
+use std::pin::pin;
 use std::time::Duration;
 
+use futures_util::future::select;
 use pandofs_crdt::{DirectoryMtime, ListingChange, Stamp, Timestamp};
 use pandofs_protocol::{AttributeChanges, Attributes, FileKind, FileTime, Inode, TimeUpdate};
 use pandofs_runtime_sim::Simulation;
 
 use crate::session::{Session, to_text};
+use crate::splits::wait_for_split;
 use crate::tree::read_common_tree;
 use crate::{isolate_sites, merge_sites, start_cluster};
 
@@ -119,6 +122,38 @@ fn every_cause_of_a_changed_listing_changes_the_times() {
 #[test]
 fn every_cause_of_a_changed_listing_changes_the_times_of_a_split_directory() {
     check_races(SPLIT_THRESHOLD);
+}
+
+#[test]
+fn attributes_of_a_split_directory_show_a_whole_merge_or_none_of_it() {
+    Simulation::run(3, async |simulation| {
+        let cluster = start_cluster(simulation, 2, SPLIT_THRESHOLD).await;
+        let [writer, reader] = [0, 1].map(|site_index| Session::open(&cluster, site_index));
+        let directory = writer.make_directory(Inode::ROOT, "d").await.unwrap();
+        let names = Vec::from_iter((0..200).map(|index| index.to_string()));
+        for name in &names {
+            writer.create_file(directory, name, "").await.unwrap();
+        }
+        merge_sites(&cluster).await;
+        wait_for_split(&cluster, &reader, directory).await;
+        let read_state = async || {
+            let attributes = reader.get_attributes(directory).await.unwrap();
+            (attributes.mtime, attributes.size)
+        };
+        for name in &names {
+            let mut states = vec![read_state().await];
+            writer.remove(directory, name, false).await.unwrap();
+            let poll_states = async {
+                loop {
+                    states.push(read_state().await);
+                }
+            };
+            select(pin!(poll_states), pin!(merge_sites(&cluster))).await;
+            states.push(read_state().await);
+            states.dedup();
+            assert_eq!(states.len(), 2, "unlink of {name}: {states:?}");
+        }
+    });
 }
 
 #[test]

@@ -27,7 +27,7 @@ fn collect_names(entries: &[DirectoryEntry]) -> BTreeSet<String> {
     names
 }
 
-async fn wait_for_split(cluster: &SimulatedCluster, session: &Session, directory: Inode) {
+pub async fn wait_for_split(cluster: &SimulatedCluster, session: &Session, directory: Inode) {
     while !session.get_attributes(directory).await.unwrap().is_split {
         cluster.simulation.sleep(Duration::from_millis(100)).await;
     }

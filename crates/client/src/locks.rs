@@ -9,14 +9,17 @@
 
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
+use std::pin::pin;
 use std::rc::{Rc, Weak};
 use std::time::Duration;
 
+use futures_util::future::join;
 use pandofs_protocol::limits::MAX_LOCKS_PER_HOLDER;
 use pandofs_protocol::{Call, LockHolder, LockOutcome, LockRegistration, SetLocks, VersionId};
 use pandofs_transport::ShardId;
 use tokio::sync::{Mutex, Notify, oneshot};
 
+use crate::commit_group::STALL_TIME;
 use crate::connection::{CALL_TIMEOUT, PendingCall};
 use crate::dependencies::Trigger;
 use crate::error::expect_reply;
@@ -273,6 +276,15 @@ impl File {
         let result = self.wait_for_release(self.start_handle_unlock()).await;
         // A delegation would keep the claim.
         result.and(self.wait_for_release(self.start_delegation_return()).await)
+    }
+
+    /// Runs `release`, and then `sync`. After `STALL_TIME` they run concurrently, so that their timeouts do not add up.
+    pub async fn run_release<R: Future, S: Future>(&self, release: R, sync: S) -> (R::Output, S::Output) {
+        let mut release = pin!(release);
+        match self.client.get_runtime().run_with_timeout(STALL_TIME, &mut release).await {
+            Ok(released) => (released, sync.await),
+            Err(_) => Box::pin(join(release, sync)).await,
+        }
     }
 
     /// Like [`Self::release_locks`], for locks on which their owners still rely. It fences the file if there are any.

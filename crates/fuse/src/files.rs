@@ -405,10 +405,13 @@ impl Context {
     pub async fn flush_file(&self, handle: FileHandle, owner: LockOwner) -> Result<(), Failure> {
         let file = self.mount.files.get(handle)?;
         file.closer.set(Some(ThreadId(self.thread_id)));
-        let released = self.use_file(&file).release_owner(owner).await;
-        let edit_number = file.get_edit_number();
-        // A read-only handle neither waits for the edits of other handles nor reports their errors.
-        let saved = if file.is_writable() { self.use_file(&file).sync().await } else { Ok(()) };
+        let sync = async {
+            let edit_number = file.get_edit_number();
+            // A read-only handle neither waits for the edits of other handles nor reports their errors.
+            let saved = if file.is_writable() { self.use_file(&file).sync().await } else { Ok(()) };
+            (edit_number, saved)
+        };
+        let (released, (edit_number, saved)) = file.run_release(self.use_file(&file).release_owner(owner), sync).await;
         // The release would otherwise commit the edits over what others save after this call.
         if saved.is_err() {
             file.killed_edit_number.update(|number| number.max(Some(edit_number)));

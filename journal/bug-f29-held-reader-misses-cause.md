@@ -10,3 +10,4 @@ Found by a model tester.
 - **Cost.** One request to the mount for each `read`, which needs a node unless the mount has a lease. So cached pages fail
   in an outage, and the kernel drops a file's pages after each write to it.
 - **Test.** `tests/cases/held_reader_misses_cause.py`. `mapping_misses_cause.py` shows the open part, and fails.
+  `copy_file_range` within a mount [asks too](bug-copy-gets-zeros-after-truncation.md), unless it starts at or past the size that the kernel has.

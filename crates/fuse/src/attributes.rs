@@ -41,18 +41,23 @@ impl Context {
             {
                 self.use_file(&file).record_read();
             }
-            let mut _admission = file.admit_cached_read().await;
-            file.wait_for_lowered_size(self.client.get_runtime()).await;
-            if file.node.stalled_reads.is_empty() && self.needs_locked_size(&file.node).await {
-                // The holder of the lock of the file can be waiting for the admitted reads.
-                drop(_admission);
-                self.wait_for_locked_size(&file.node, LOOKUP_RETRY_TIMEOUT).await;
-                _admission = file.admit_cached_read().await;
-                file.wait_for_lowered_size(self.client.get_runtime()).await;
-            }
-            self.use_file(&file).record_cached_read();
+            self.start_cached_read(&file).await;
         }
         Ok(self.create_attribute_reply(node.0, attributes))
+    }
+
+    /// Call just before the reply to the first request of a system call that reads `file` through the page cache.
+    pub async fn start_cached_read(&self, file: &OpenFile) {
+        let mut _admission = file.admit_cached_read().await;
+        file.wait_for_lowered_size(self.client.get_runtime()).await;
+        if file.node.stalled_reads.is_empty() && self.needs_locked_size(&file.node).await {
+            // The holder of the lock of the file can be waiting for the admitted reads.
+            drop(_admission);
+            self.wait_for_locked_size(&file.node, LOOKUP_RETRY_TIMEOUT).await;
+            _admission = file.admit_cached_read().await;
+            file.wait_for_lowered_size(self.client.get_runtime()).await;
+        }
+        self.use_file(file).record_cached_read();
     }
 
     pub async fn set_attributes(

@@ -6,6 +6,7 @@
 //! has claimed the file.
 
 use std::cell::{Cell, RefCell};
+use std::convert::Infallible;
 use std::ops::Deref;
 use std::rc::Rc;
 use std::time::Duration;
@@ -252,6 +253,19 @@ impl Context {
         } else {
             fetch.await.map(Some)
         }
+    }
+
+    /// Starts a `copy_file_range` like a `read` of `source_handle`. After `EOPNOTSUPP` the kernel copies through its page
+    /// cache. After `ENOSYS` it would also stop sending this request.
+    pub async fn prepare_copy(&self, source_handle: FileHandle, target_node: INodeNo) -> Result<Infallible, Failure> {
+        let file = self.mount.files.get(source_handle)?;
+        // During this request the kernel holds the lock of `target_node`, and can ignore a new size of it.
+        if !file.is_direct && file.node.id != target_node.0 {
+            self.use_file(&file).get_attributes().await?;
+            file.node.wait_for_invalidation().await;
+            self.start_cached_read(&file).await;
+        }
+        Err(Errno::EOPNOTSUPP.into())
     }
 
     pub async fn seek_file(&self, handle: FileHandle, offset: u64, whence: Whence) -> Result<u64, Failure> {

@@ -8,10 +8,11 @@ use std::path::Path;
 
 use bytes::Bytes;
 use fuser::{
-    Errno, FallocateFlags, FileHandle, FileType, Filesystem, Forget, INodeNo, IoctlFlags, KernelConfig, LockOwner,
-    LockType, Mode, OpenFlags, Owner, RenameFlags, ReplyAttr, ReplyCreate, ReplyData, ReplyDirectory,
-    ReplyDirectoryPlus, ReplyEmpty, ReplyEntry, ReplyIoctl, ReplyLock, ReplyLseek, ReplyOpen, ReplyStatfs, ReplyWrite,
-    ReplyXattr, Request, RequestId, SecurityContext, SetAttr, Whence, WriteFlags, XattrFlags,
+    CopyFileRangeFlags, Errno, FallocateFlags, FileHandle, FileType, Filesystem, Forget, INodeNo, IoctlFlags,
+    KernelConfig, LockOwner, LockType, Mode, OpenFlags, Owner, RenameFlags, ReplyAttr, ReplyCopyFileRange, ReplyCreate,
+    ReplyData, ReplyDirectory, ReplyDirectoryPlus, ReplyEmpty, ReplyEntry, ReplyIoctl, ReplyLock, ReplyLseek,
+    ReplyOpen, ReplyStatfs, ReplyWrite, ReplyXattr, Request, RequestId, SecurityContext, SetAttr, Whence, WriteFlags,
+    XattrFlags,
 };
 use futures_util::future::try_join;
 use pandofs_client::LockOwner::{Fcntl, Flock};
@@ -227,6 +228,24 @@ impl Filesystem for Adapter {
     fn lseek(&self, request: &Request, _: INodeNo, handle: FileHandle, offset: u64, whence: Whence, reply: ReplyLseek) {
         self.serve_file_request(Caller::new(request), reply, async move |context| {
             context.seek_file(handle, offset, whence).await
+        });
+    }
+
+    fn copy_file_range(
+        &self,
+        request: &Request,
+        _: INodeNo,
+        source_handle: FileHandle,
+        _source_offset: u64,
+        target_node: INodeNo,
+        _: FileHandle,
+        _target_offset: u64,
+        _length: u64,
+        _: CopyFileRangeFlags,
+        reply: ReplyCopyFileRange,
+    ) {
+        self.serve_file_request(Caller::new(request), reply, async move |context| {
+            context.prepare_copy(source_handle, target_node).await
         });
     }
 

@@ -31,7 +31,16 @@ impl File {
         }
     }
 
-    /// For an unlinked file, whose edits need no commit.
+    /// Call at the end of `fallocate`, which clears the set-id bits even if it makes no edit.
+    pub async fn finish_allocation(&self) -> Result<(), Error> {
+        if self.is_writable() && self.may_clear_set_id_bits() {
+            self.state.check_not_fenced()?;
+            self.clear_set_id_bits(&self.get_caller()).await?;
+        }
+        Ok(())
+    }
+
+    /// For a call that needs no commit, such as an edit of an unlinked file.
     pub(crate) async fn clear_set_id_bits(&self, caller: &Client) -> Result<(), Error> {
         let (user, ownership) = (self.editing_user.borrow().clone(), self.state.get_attributes().get_ownership());
         let mode = user.clear_set_id_bits(ownership);

@@ -14,7 +14,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use fuser::{Errno, FallocateFlags, FileHandle, FopenFlags, INodeNo, OpenFlags, Whence, WriteFlags};
 use nix::unistd::{SysconfVar, sysconf};
-use pandofs_client::{Error, File, LockOwner, OpenOptions, PageCache, ThreadId, VersionId};
+use pandofs_client::{Capabilities, Error, File, LockOwner, OpenOptions, PageCache, ThreadId, VersionId};
 
 use crate::context::Context;
 use crate::convert::{is_plain_read, to_open_options};
@@ -91,7 +91,12 @@ impl Context {
     pub fn set_editing_user(&self, file: &OpenFile) {
         let primary = self.client.get_credentials();
         if file.has_set_id_bits() || file.get_editing_uid() != primary.uid {
-            file.set_editing_user(read_credentials(primary.clone(), self.thread_id));
+            let mut user = read_credentials(primary.clone(), self.thread_id);
+            // The nodes ignore the capabilities of a squashed root, so its commit clears the set-id bits.
+            if user.is_root() && self.mount.flags.is_root_squashed {
+                user.capabilities = Some(Box::new(Capabilities { bits: 0, mapped_ids: None }));
+            }
+            file.set_editing_user(user);
         }
     }
 
@@ -409,6 +414,7 @@ impl Context {
             self.use_file(&file).extend_size(end).await?;
             file.node.record_size(end);
         }
+        self.use_file(&file).finish_allocation().await?;
         if file.is_direct {
             file.node.wait_for_invalidation().await;
         }

@@ -401,6 +401,8 @@ impl File {
     pub async fn write_at(&self, offset: u64, data: &[u8]) -> Result<(), Error> {
         if offset >= self.get_size() {
             self.follow_replaced_base().await;
+        } else {
+            self.follow_replaced_remote_base().await;
         }
         self.wait_for_earlier_stores().await;
         let _view_guard =
@@ -439,6 +441,7 @@ impl File {
 
     /// Makes a range read as zeros and frees its space. The size does not change.
     pub async fn punch_hole(&self, offset: u64, length: u64) -> Result<(), Error> {
+        self.follow_replaced_remote_base().await;
         let _view_guard = self.keep_unread_version(offset).await?;
         let punch_hole = |editor: &FileEditor| {
             editor.punch_hole(offset, length);
@@ -501,6 +504,21 @@ impl File {
                 let _ = Box::pin(self.refresh_base(&caller)).await;
             }
             self.set_thread(caller.thread);
+        }
+    }
+
+    /// Like [`Self::follow_replaced_base`], for an edit that needs that data only at its commit. It waits for data only if
+    /// the base has a successor.
+    async fn follow_replaced_remote_base(&self) {
+        let (state, editor) = (&self.state, &self.state.editor);
+        if state.get_base_version().origin != self.client.get_site() && editor.may_lack_chunks() && !editor.is_dirty() {
+            let caller = self.get_caller();
+            let fetch = Box::pin(caller.fetch_successor(state, false));
+            let successor = caller.get_runtime().run_with_timeout(STALL_TIME, fetch).await;
+            self.set_thread(caller.thread);
+            if matches!(successor, Ok(Ok(Some(_)))) {
+                self.follow_replaced_base().await;
+            }
         }
     }
 

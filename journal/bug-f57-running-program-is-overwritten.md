@@ -9,5 +9,5 @@ Found by a model tester.
 - **Test.** `tests/cases/running_program_is_overwritten.py`.
 - **Open.** `tests/cases/running_program_freezes_readers.py` shows such a handle, and fails. It shares the kernel's pages with the program, and
   FUSE cannot move an open handle to another inode. Refusing the write with `ETXTBSY` would need a registration at each `execve`, and was not built.
-  It would not cover the write of another site either. A separate kernel inode for each `execve` would end the local `ETXTBSY`, and by
-  reading make `/proc/PID/exe` show the program as deleted.
+  It would not cover the write of another site either. A separate kernel inode for each `execve` would end the local `ETXTBSY`, and
+  make `/proc/PID/exe` show the program as deleted. The real kernel does that as soon as the name resolves to another inode.

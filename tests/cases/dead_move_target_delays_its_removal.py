@@ -52,4 +52,5 @@ def check_rebuild(work_directory: Path) -> Result:
     )
 
 
-run_case(check_rebuild)
+if __name__ == "__main__":
+    run_case(check_rebuild)

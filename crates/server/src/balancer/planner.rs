@@ -148,6 +148,8 @@ impl Planner<'_> {
         let is_lost = |index: u16| {
             self.get_state(index) == NodeState::Dead || self.observations[usize::from(index)].has_timed_out
         };
+        let is_silent_and_draining =
+            |index: u16| self.get_state(index) == NodeState::Draining && self.find_status(index).is_none();
         match replica_move {
             ReplicaMove::Learning { node_index, .. } => {
                 // The replacement of a leader costs an election, so it first hands over if another replica can lead.
@@ -159,8 +161,7 @@ impl Planner<'_> {
                 // A silent voter blocks this move. If it is draining, this move yields to its rebuild once that can start.
                 let is_blocking_rebuild = placement.replicas.iter().enumerate().any(|(other_rank, replica)| {
                     other_rank != rank
-                        && self.get_state(replica.node_index) == NodeState::Draining
-                        && self.find_status(replica.node_index).is_none()
+                        && is_silent_and_draining(replica.node_index)
                         && self.are_others_voters(shard, other_rank)
                 });
                 if self.get_state(node_index) != NodeState::Active
@@ -182,8 +183,9 @@ impl Planner<'_> {
                 let can_admit = |index| {
                     self.find_group(index, shard).is_some_and(|group| group.is_voter && group.can_admit_successor)
                 };
+                let needs_rebuild = is_lost(holder_index) || is_silent_and_draining(holder_index);
                 if self.is_voter(holder_index, shard)
-                    || (is_lost(holder_index) && self.list_other_nodes(shard, rank).all(can_admit))
+                    || (needs_rebuild && self.list_other_nodes(shard, rank).all(can_admit))
                 {
                     placement.replica_move = None;
                 }

@@ -128,6 +128,27 @@ fn a_predecessor_is_kept_until_each_peer_can_admit_its_dead_successor() {
 }
 
 #[test]
+fn the_promotion_of_a_silent_draining_successor_ends_before_its_timeout() {
+    for (state, is_silent, can_admit_successor, expected_move_count) in [
+        (NodeState::Active, true, true, 1),
+        (NodeState::Draining, false, true, 1),
+        (NodeState::Draining, true, false, 1),
+        (NodeState::Draining, true, true, 0),
+    ] {
+        let mut map = create_map(4);
+        map.placements[0].replica_move = Some(ReplicaMove::Learning { rank: 2, node_index: 3 });
+        map.placements[0].promote_learner(0);
+        map.nodes[3].state = state;
+        let mut observations = Vec::from_iter((0..4).map(|index| observe_node(&map, index, false)));
+        observations[1].status.as_mut().unwrap().groups[0].can_admit_successor = can_admit_successor;
+        observations[3].status.as_mut().unwrap().groups[0].is_voter = false;
+        observations[3].status.take_if(|_| is_silent);
+        let move_count = plan_map(&create_layout(4), &map, &observations, 0).count_moves();
+        assert_eq!(move_count, expected_move_count, "state={state:?} is_silent={is_silent}");
+    }
+}
+
+#[test]
 fn a_move_leaves_a_learner_whose_disk_is_full_or_failing() {
     for is_disk_full in [false, true] {
         let map = (3..5).fold(create_map(3), |map, index| apply_change(&map, &create_addition(index), None).unwrap());

@@ -13,3 +13,6 @@ A model tester then showed that such moves never end on disks without any space,
 **Cost.** One election for such a move. Up to four shards move at one time, not two.
 
 **Test.** The cases, `the_move_of_a_shard_with_a_full_and_a_dead_node_leaves_room_for_a_rebuild`, `the_move_of_a_shard_without_space_leaves_room_for_a_rebuild`, `a_leader_is_replaced_only_if_no_other_replica_can_lead` and `a_shard_with_two_full_disks_leaves_one_although_the_loads_are_even`.
+
+The two `full_disks_block_*` cases always run their check, and any failure counts. A success is reported as a skip unless the same two moves
+had lasted for 3 s. Both cases failed in a build with one shared limit.

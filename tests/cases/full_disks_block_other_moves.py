@@ -19,8 +19,22 @@ from common import (
     run_command,
     wait_until,
 )
+from dead_move_target_delays_its_removal import list_moves
 
-SETTLED_REPLICA_COUNT = 21
+
+def count_stuck_moves(cluster: Cluster) -> int:
+    """Waits 8 s, and returns the number of moves that are the same as 3 s earlier."""
+    time.sleep(5)
+    earlier_moves = list_moves(cluster)
+    time.sleep(3)
+    return len(earlier_moves.items() & list_moves(cluster).items())
+
+
+def create_result(is_rebuilt: bool, stuck_count: int, summary: str) -> Result:
+    """A failure always counts. A success counts only if the trigger was present."""
+    if is_rebuilt and not IS_CONTROL and stuck_count < 2:
+        raise MissingRequirementError(f"{stuck_count=} is below 2, so the trigger is missing; {summary}")
+    return Result(is_rebuilt, f"{stuck_count=}; {summary}")
 
 
 def check_moves(work_directory: Path) -> Result:
@@ -41,15 +55,14 @@ def check_moves(work_directory: Path) -> Result:
         run_command("fallocate", "-l", space.f_bavail * space.f_bsize - 12 * MIB, cluster.directory / "data" / name / "large")
     for name in [] if IS_CONTROL else ["austin-3", "austin-4"]:
         run_command("dd", "if=/dev/zero", f"of={cluster.directory}/data/{name}/other", "bs=1M", check=False)
-    time.sleep(8)
+    stuck_count = count_stuck_moves(cluster)
     # The node can have become the target of a shard that has no quorum, and so cannot move again.
     blocked_count = count_replicas()[1] - initial_count
-    if not IS_CONTROL and sum(count_replicas()) < SETTLED_REPLICA_COUNT + 2:
-        raise MissingRequirementError("fewer than two moves are stuck, so the trigger is missing")
     cluster.run_admin("node drain", "austin-1", "--timeout", 1, check=False)
     started_at = time.monotonic()
     is_rebuilt = wait_until(lambda: count_replicas()[1] <= blocked_count, 30)
-    return Result(is_rebuilt, f"replicas by node after {time.monotonic() - started_at:.0f} s: {count_replicas()}")
+    return create_result(is_rebuilt, stuck_count, f"replicas by node after {time.monotonic() - started_at:.0f} s: {count_replicas()}")
 
 
-run_case(check_moves, needs_root=True)
+if __name__ == "__main__":
+    run_case(check_moves, needs_root=True)

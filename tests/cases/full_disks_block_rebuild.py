@@ -9,9 +9,8 @@ import subprocess
 import time
 from pathlib import Path
 
-from common import IS_CONTROL, Cluster, MissingRequirementError, Result, limit_disks, run_case, run_command, wait_until
-
-SETTLED_REPLICA_COUNT = 21
+from common import IS_CONTROL, Cluster, Result, limit_disks, run_case, run_command, wait_until
+from full_disks_block_other_moves import count_stuck_moves, create_result
 
 
 def check_moves(work_directory: Path) -> Result:
@@ -33,18 +32,16 @@ def check_moves(work_directory: Path) -> Result:
     for name in [] if IS_CONTROL else ["austin-6", "austin-8"]:
         run_command("dd", "if=/dev/zero", f"of={cluster.directory}/data/{name}/other", "bs=1M", check=False)
         time.sleep(4)
-    time.sleep(8)
+    stuck_count = count_stuck_moves(cluster)
     # The node can have become the target of a shard that has no quorum, and so cannot move again.
     blocked_count = count_replicas()[5] - initial_count
-    if not IS_CONTROL and sum(count_replicas()) < SETTLED_REPLICA_COUNT + 2:
-        raise MissingRequirementError("fewer than two moves are stuck, so the trigger is missing")
     if os.environ.get("DRAIN"):
         cluster.run_admin("node drain", "austin-5", "--timeout", 1, check=False)
     else:
         cluster.run_dev("node kill", "austin-5")
     started_at = time.monotonic()
     is_rebuilt = wait_until(lambda: count_replicas()[5] <= blocked_count, 30)
-    return Result(is_rebuilt, f"replicas by node after {time.monotonic() - started_at:.0f} s: {count_replicas()}")
+    return create_result(is_rebuilt, stuck_count, f"replicas by node after {time.monotonic() - started_at:.0f} s: {count_replicas()}")
 
 
 run_case(check_moves, needs_root=True)

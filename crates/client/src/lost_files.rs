@@ -4,7 +4,7 @@
 //! The newest content of the path that any survivor holds in full is the fallback. Repeating the procedure is harmless.
 
 use std::cell::{Cell, RefCell};
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -70,7 +70,8 @@ pub enum RecoveryError {
 /// What the rounds of one recovery share.
 #[derive(Default)]
 struct RecoveryProgress {
-    reported_versions: RefCell<BTreeSet<(Inode, VersionId)>>,
+    /// With the attributes that each file had at its report.
+    reported_versions: RefCell<BTreeMap<(Inode, VersionId), Attributes>>,
     /// From then on, the lost versions that survivors displace are those of files that the recovery has seen.
     has_filled_lost_and_found: Cell<bool>,
 }
@@ -167,10 +168,11 @@ impl Client {
         }
         progress.has_filled_lost_and_found.set(true);
         let restore_file = async |(file, fallback): (&IncompleteFile, _)| {
-            let report_once = |lost_file| {
-                if progress.reported_versions.borrow_mut().insert((file.inode, file.version)) {
+            let report_once = |lost_file, attributes| {
+                *progress.reported_versions.borrow_mut().entry((file.inode, file.version)).or_insert_with(|| {
                     report(lost_file);
-                }
+                    attributes
+                })
             };
             self.check_not_truncated(file).await?;
             Ok(self.restore_file(file, fallback, report_once).await?)
@@ -196,12 +198,13 @@ impl Client {
         Ok(())
     }
 
-    /// Calls `report` before the commit, after which no later run can tell that the file has lost a version.
+    /// Calls `report` before the commit, after which no later run can tell that the file has lost a version. `report` gets
+    /// the current attributes, and returns those of its first call for this version.
     async fn restore_file(
         &self,
         file: &IncompleteFile,
         fallback: Fallback,
-        report: impl FnOnce(LostFile),
+        report: impl FnOnce(LostFile, Attributes) -> Attributes,
     ) -> Result<Option<Transfer>, Error> {
         let IncompleteFile { inode, version: base, size: lost_size, .. } = *file;
         // This can wait for a new leader, so it precedes the check of the version.
@@ -232,7 +235,7 @@ impl Client {
             if (changes.uid, changes.gid, changes.mode) == (Some(current.uid), Some(current.gid), Some(current.mode)) {
                 content = self.retain_version(&complete.version).await?;
             } else {
-                replacement = Some(self.create_replacement(file, &complete.version, changes).await?);
+                replacement = Some((changes.gid, self.create_replacement(file, &complete.version, changes).await?));
             }
         }
         let handle_path = if is_open && replacement.is_some() { Some(self.get_lost_path(file).await?) } else { None };
@@ -241,15 +244,25 @@ impl Client {
         let path = join_path(&self.get_path(location.parent).await?, &name);
         let fallback = fallback.content.map(|complete| (complete.manifest.get_size(), complete.version.mtime));
         let lost_file = LostFile { path, lost_size, fallback, alternative_paths, handle_path };
-        report(lost_file.clone());
-        let Some((replacement, replacement_name)) = replacement else {
+        let reported_attributes = report(lost_file.clone(), current);
+        let Some((replacement_gid, (replacement, replacement_name))) = replacement else {
             return self.overwrite_version(inode, base, content).await.map(|_| None);
         };
-        if let Err(error) = self.transfer_links(file, &current, replacement).await {
+        let result = self.transfer_links(file, &current, replacement).await;
+        if result.is_err() {
             self.cancel_transfer(file, &current, &replacement_name).await?;
-            return Err(error);
         }
-        Ok(Some(Transfer { file: file.clone(), former_mode: current.mode, replacement, replacement_name, lost_file }))
+        let (file, former_mode, former_xattrs) = (file.clone(), current.mode, result?);
+        Ok(Some(Transfer {
+            file,
+            former_mode,
+            former_xattrs,
+            reported_attributes,
+            replacement,
+            replacement_gid,
+            replacement_name,
+            lost_file,
+        }))
     }
 
     pub(crate) async fn overwrite_version(
@@ -313,6 +326,9 @@ impl Client {
                 result => result?,
             };
             if created.content.manifest == version.manifest {
+                // A user can have restricted a copy to which an earlier round has given a link.
+                let allowed_mode = if created.attributes.link_count > 1 { created.attributes.mode } else { u16::MAX };
+                let ownership = AttributeChanges { mode: ownership.mode.map(|mode| mode & allowed_mode), ..ownership };
                 self.send_attribute_changes(created.attributes.inode, ownership).await?;
                 return Ok((created.attributes.inode, name));
             }

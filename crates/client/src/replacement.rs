@@ -2,6 +2,7 @@
 //!
 //! As in a log rotation, the lost inode keeps a name meanwhile, so whatever a user saves to it stays reachable.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -17,14 +18,38 @@ const LEASE_POLL_INTERVAL: Duration = Duration::from_millis(500);
 /// How long a call that has resolved a name before its transfer is expected to take.
 const CALL_IN_FLIGHT_TIME: Duration = Duration::from_secs(1);
 
+/// Extended attributes by name.
+type XattrMap = BTreeMap<Bytes, Bytes>;
+
 /// A lost file whose names belong to its replacement.
 pub(crate) struct Transfer {
     pub file: IncompleteFile,
     pub former_mode: u16,
+    pub former_xattrs: XattrMap,
+    /// Those of `file` at its report, which can be from an earlier round.
+    pub reported_attributes: Attributes,
     pub replacement: Inode,
+    /// The group with which `replacement` was created.
+    pub replacement_gid: Option<u32>,
     pub replacement_name: Vec<u8>,
     /// As it was reported.
     pub lost_file: LostFile,
+}
+
+impl Transfer {
+    /// The changes that `restored` takes over from the lost inode, which has the attributes `current`. A new group or new
+    /// owner bits apply only if one user owns both inodes, and no save has given the lost one other content.
+    fn derive_changes(&self, current: &Attributes, restored: &Attributes) -> AttributeChanges {
+        let reported = &self.reported_attributes;
+        let mut mode = if current.mode == self.former_mode { restored.mode } else { restored.mode & current.mode };
+        let mut gid = None;
+        if current.version == reported.version && reported.uid == restored.uid && current.uid == restored.uid {
+            mode |= current.mode & !reported.mode & 0o700;
+            // A `chgrp` of the replacement is the later call.
+            gid = (current.gid != reported.gid && Some(restored.gid) == self.replacement_gid).then_some(current.gid);
+        }
+        AttributeChanges { mode: (mode != restored.mode).then_some(mode), gid, ..AttributeChanges::default() }
+    }
 }
 
 impl IncompleteFile {
@@ -88,22 +113,23 @@ impl Client {
     }
 
     /// Gives `replacement` the extended attributes and the names of `file`, as long as that has the version, owner, group and
-    /// mode of `expected`. After a failure, the next call continues.
+    /// mode of `expected`. After a failure, the next call continues. Returns the extended attributes that it has copied.
     pub(crate) async fn transfer_links(
         &self,
         file: &IncompleteFile,
         expected: &Attributes,
         replacement: Inode,
-    ) -> Result<(), Error> {
+    ) -> Result<XattrMap, Error> {
         let (inode, lost) = (file.inode, file.get_lost_link());
         let (parent, temporary_name) = (lost.parent, file.derive_name(&format!("link-{replacement}")));
         self.ensure_link(inode, parent, &lost.name).await?;
+        let mut xattrs = XattrMap::new();
         for link in file.list_locations().iter().filter(|&link| *link != lost) {
             let current = self.lookup(parent, &lost.name).await?;
             if is_changed(&current, expected) {
                 return Err(NamespaceError::FileChanged.into());
             }
-            self.copy_xattrs(inode, replacement).await?;
+            xattrs = self.copy_xattrs(inode, replacement, None).await?;
             let name = self.find_visible_name(inode, link, &[]).await?;
             self.ensure_link(replacement, parent, &temporary_name).await?;
             let rename = Rename::new((parent, &temporary_name), (link.parent, &name));
@@ -115,7 +141,7 @@ impl Client {
         if self.get_attributes(inode).await?.link_count > 1 {
             return Err(NamespaceError::FileChanged.into());
         }
-        Ok(())
+        Ok(xattrs)
     }
 
     /// Removes the temporary names of a failed transfer if a user has changed or deleted `file`, which may then need no replacement.
@@ -147,15 +173,27 @@ impl Client {
         Ok(())
     }
 
-    async fn copy_xattrs(&self, source: Inode, target: Inode) -> Result<(), Error> {
-        let names = self.list_xattrs(source).await?;
-        for name in self.list_xattrs(target).await?.iter().filter(|name| !names.contains(name)) {
-            self.remove_xattr(target, name).await?;
+    /// Returns the extended attributes of `source`. With `base`, it skips those of `target` that have changed from that.
+    async fn copy_xattrs(&self, source: Inode, target: Inode, base: Option<&XattrMap>) -> Result<XattrMap, Error> {
+        let (expected, current) = (self.load_xattrs(source).await?, self.load_xattrs(target).await?);
+        let base = base.unwrap_or(&current);
+        // Removals come first, because the space for extended attributes is limited.
+        for name in current.keys().filter(|name| !expected.contains_key(*name)).chain(expected.keys()) {
+            match expected.get(name) {
+                value if value == base.get(name) || current.get(name) != base.get(name) => {}
+                Some(value) => self.set_xattr(target, name, value.clone(), XattrMode::CreateOrReplace).await?,
+                None => self.remove_xattr(target, name).await?,
+            }
         }
-        for name in names {
-            self.set_xattr(target, &name, self.get_xattr(source, &name).await?, XattrMode::CreateOrReplace).await?;
+        Ok(expected)
+    }
+
+    async fn load_xattrs(&self, inode: Inode) -> Result<XattrMap, Error> {
+        let mut xattrs = XattrMap::new();
+        for name in self.list_xattrs(inode).await? {
+            xattrs.insert(name.clone(), self.get_xattr(inode, &name).await?);
         }
-        Ok(())
+        Ok(xattrs)
     }
 
     /// Whether an interrupted run has replaced `file`, which has one link.
@@ -196,30 +234,52 @@ impl Client {
         Ok(join_path(&self.get_path(lost.parent).await?, &lost.name))
     }
 
-    /// A call that has resolved a name before the transfer still reaches the lost inode. The replacement gets the restriction
-    /// of such a `chmod`, and `report` gets the path of such a save.
+    /// A call that has resolved a name before the transfer still reaches the lost inode. The replacement gets
+    /// [the changes](Transfer::derive_changes) of such a `chmod` or `chgrp`, and `report` gets the path of such a save.
     pub(crate) async fn finish_transfer(&self, transfer: Transfer, report: impl FnOnce(LostFile)) -> Result<(), Error> {
-        let Transfer { file, former_mode, replacement, replacement_name, lost_file } = transfer;
         self.get_runtime().sleep(CALL_IN_FLIGHT_TIME).await;
-        let mode = self.get_attributes(file.inode).await?.mode;
-        if mode != former_mode
+        let (current, replacement) = (self.get_attributes(transfer.file.inode).await?, transfer.replacement);
+        if (current.mode != transfer.former_mode || is_changed(&current, &transfer.reported_attributes))
             && let Some(restored) = ignore_inaccessible(self.get_attributes(replacement).await)?
         {
-            let changes = AttributeChanges { mode: Some(restored.mode & mode), ..AttributeChanges::default() };
-            self.send_attribute_changes(replacement, changes).await?;
+            let changes = transfer.derive_changes(&current, &restored);
+            if changes.mode.is_some() || changes.gid.is_some() {
+                self.send_attribute_changes(replacement, changes).await?;
+            }
+        }
+        let has_lost_version = current.version == Some(transfer.file.version);
+        if has_lost_version {
+            match self.copy_xattrs(current.inode, replacement, Some(&transfer.former_xattrs)).await {
+                // A user has since deleted the replacement, or changed its extended attributes.
+                Ok(_) | Err(Error::Namespace(_)) => {}
+                Err(error) => return Err(error),
+            }
+        }
+        if has_lost_version && current.link_count > 1 {
+            // The next round transfers the new link.
+            return Err(NamespaceError::FileChanged.into());
+        }
+        let Transfer { mut file, replacement_name, lost_file, .. } = transfer;
+        let (had_name, lost) = (!file.has_only_lost_link(), file.get_lost_link());
+        // `mv DIRECTORY/*` moves the temporary names too.
+        let location = ignore_inaccessible(self.locate_file(file.inode).await)?.filter(|each| !each.is_deleted);
+        let mut parents = vec![lost.parent];
+        if let Some(location) = location.filter(|each| each.name == lost.name && each.parent != lost.parent) {
+            parents.push(location.parent);
+            (file.parent, file.name, file.other_links) = (location.parent, location.name, Vec::new());
         }
         let is_reported = lost_file.handle_path.is_some();
         if self.finish_replacement(&file, is_reported).await? && !is_reported {
             report(LostFile { handle_path: Some(self.get_lost_path(&file).await?), ..lost_file });
         }
         // The temporary name is left if a user has deleted the restored file.
-        let lost = file.get_lost_link();
-        match ignore_inaccessible(self.lookup(lost.parent, &replacement_name).await)? {
-            Some(copy) if copy.inode == replacement && !file.has_only_lost_link() => {
-                self.remove_unchanged_file(lost.parent, &replacement_name, copy.into()).await
+        for parent in parents.into_iter().filter(|_| had_name) {
+            let copy = ignore_inaccessible(self.lookup(parent, &replacement_name).await)?;
+            if let Some(copy) = copy.filter(|copy| copy.inode == replacement) {
+                self.remove_unchanged_file(parent, &replacement_name, copy.into()).await?;
             }
-            _ => Ok(()),
         }
+        Ok(())
     }
 
     /// Empties `file`, and removes the names that are no longer needed. `was_open` has been reported. Returns whether the

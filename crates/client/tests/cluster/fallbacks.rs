@@ -416,8 +416,9 @@ fn an_alternative_version_is_saved_although_other_files_have_its_name() {
 /// The change starts at each step of the transfer of the file's name to a new inode, and after it.
 #[test]
 fn a_change_that_races_the_replacement_of_a_lost_file_is_kept() {
-    for (change, step) in
-        ["mv", "chmod", "save", "rm"].into_iter().flat_map(|change| (0..12).map(move |step| (change, step)))
+    for (change, step) in ["mv", "chmod", "chgrp", "ln", "save", "rm"]
+        .into_iter()
+        .flat_map(|change| (0..12).map(move |step| (change, step)))
     {
         run_test(7, async |fixture| {
             let [user, writer] = [AUSTIN, MUNICH].map(|site| fixture.create_client(site));
@@ -442,6 +443,13 @@ fn a_change_that_races_the_replacement_of_a_lost_file_is_kept() {
                     "mv" => rename_path(&user, "f", "d/f").await,
                     "rm" => user.remove_file(Inode::ROOT, b"f").await.unwrap(),
                     "chmod" => set_mode(&user, b"f", 0o600).await,
+                    "chgrp" => {
+                        let changes = AttributeChanges { gid: Some(77), ..AttributeChanges::default() };
+                        user.set_attributes(user.resolve_path(b"f").await.unwrap(), changes).await.unwrap();
+                    }
+                    "ln" => {
+                        user.create_link(user.resolve_path(b"f").await.unwrap(), Inode::ROOT, b"g").await.unwrap();
+                    }
                     _ => user.write_file(b"f", b"saved").await.unwrap(),
                 }
             };
@@ -463,7 +471,10 @@ fn a_change_that_races_the_replacement_of_a_lost_file_is_kept() {
             }
             assert!(change != "chmod" || attributes.mode == 0o600, "{change} {step}");
             let names = [list_names(&user, Inode::ROOT).await, list_names(&user, directory).await].concat();
-            assert_eq!(names.len(), 2 + usize::from(handle_path.is_some()), "{change} {step}: {names:?}");
+            let expected_count = 2 + usize::from(handle_path.is_some() || change == "ln");
+            assert_eq!(names.len(), expected_count, "{change} {step}: {names:?}");
+            assert!(change != "chgrp" || attributes.gid == 77, "{change} {step}");
+            assert!(change != "ln" || (attributes.link_count, attributes.mode) == (2, 0o640), "{change} {step}");
         });
     }
 }

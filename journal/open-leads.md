@@ -12,7 +12,6 @@ Model testers noted these from reading the code, or saw them once. Each still ha
 | Moves | A learner that is silent for one round may let over four moves run. A move whose only target fills up may restart without end |
 | Checkers | No history covers permissions, the loss of a site, or full and corrupt disks |
 | Retirement | The error for an unsaved truncation may name the wrong file after a name clash. Killing the command repeatedly left `NAME.lost-INODE` files, twice in a large run. It can print "reverted" for a file that a user has just overwritten |
-| Commands | `file_count` of `status` seems to omit conflict copies |
 | Mounts | The walker's `chown` of a set-id file once raised `IN_ATTRIB` for its hidden name in the root |
 
 ## Ruled out

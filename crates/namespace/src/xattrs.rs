@@ -79,9 +79,11 @@ pub(crate) fn authorize_xattr_change(
     if let Some(value) = value {
         let others = attributes.list_xattrs().filter(|(other, _)| *other != name);
         let byte_count: usize = others.chain([(name, value)]).map(|(name, value)| name.len() + value.len()).sum();
+        // A merge can have exceeded `MAX_XATTR_TOTAL_BYTES` already.
+        let is_growth = attributes.get_xattr(name).is_none_or(|current| current.len() < value.len());
         if value.len() > MAX_XATTR_VALUE_BYTES {
             return Err(Error::XattrTooLarge);
-        } else if byte_count > MAX_XATTR_TOTAL_BYTES {
+        } else if is_growth && byte_count > MAX_XATTR_TOTAL_BYTES {
             return Err(Error::XattrSpaceExhausted);
         }
     }

@@ -20,9 +20,7 @@ It can only lengthen a lifetime. Beside temporary directories whose files have o
 **Open.** A rewrite on another shard is still lost with the deleted version (`sync_within_rewrite_on_other_shard`, an expected failure). Rejected on paper: fetching each deleted file that
 has moved between shards. Each call would ship all spool files of 30 s, and a successor that is moved in would still be missed. The shards would have to exchange their new names.
 
-A tester found two more ways, both older than the second fix and both expected failures, for which no fix was tried. A recreated directory has other shards if the former
-one was split (`lag_omits_file_of_other_rewrites`). And a file counts as the successor of any that was deleted under the same last name, even if it was written
-before that deletion (`lag_omits_file_deleted_through_shared_name`, which needs no `sync`). `Lifetimes::add_replacement` lacks the order check of `add_deletion`.
+A tester found that a recreated directory has other shards if the former one was split (`lag_omits_file_of_other_rewrites`).
 
 **Tests.** `sync_within_a_rewrite_waits_for_the_deleted_version_and_not_for_the_later_one`, `sync_within_a_rewrite_in_a_recreated_directory_keeps_the_deleted_version_in_the_lag`,
 `sync_skips_the_files_of_temporary_directories_although_they_have_one_name`; the cases `sync_within_rewrite_skips_version` and `sync_within_rewrite_of_recreated_directory`.

@@ -34,6 +34,8 @@ def check_lag(work_directory: Path) -> Result:
         (directory / "other").write_bytes(os.urandom(2 * MIB))
         time.sleep(0.5)
         path.rename(directory / "trash").unlink()
+        if os.environ.get("LATER_FILE") == "1":
+            (directory / "other").write_bytes(os.urandom(2 * MIB))
         (directory / "other").rename(directory / ("trash2" if IS_CONTROL else "trash")).unlink()
     else:
         for entry in sorted(directory.iterdir(), key=lambda each: each != path):

@@ -17,10 +17,17 @@ outrun the link, it takes 31 s.
 directory has the shard of the former one, but another inode. So a file of the same name in any directory of the shard now counts as a rewrite, until a later one is deleted too.
 It can only lengthen a lifetime. Beside temporary directories whose files have one name, a `sync` ships a few more of them: 43 s instead of 33 s in the simulator.
 
-**Open.** A rewrite on another shard is still lost with the deleted version (`sync_within_rewrite_on_other_shard`, an expected failure). Rejected on paper: fetching each deleted file that
-has moved between shards. Each call would ship all spool files of 30 s, and a successor that is moved in would still be missed. The shards would have to exchange their new names.
+**Third fix.** A rewrite is on another shard if the deleted file had moved between shards, or if the former directory was split. So a deleted file on another shard than its
+directory now counts as rewritten for a `sync` that starts within the 30 s. To keep spool files off the link, that holds only if the shard has no such file that was written after
+the deletion. The cost: such a call waits for those files, however long that takes, as if it had started before their deletion. Beside spool files and a call every 2 s, the lag in the
+simulator stays at 31 s.
 
-A tester found that a recreated directory has other shards if the former one was split (`lag_omits_file_of_other_rewrites`).
+The first attempt skipped the version, and let the call wait for all writes of the 30 s instead. It was undone: beside temporary files and a call every 10 s, the lag
+kept growing, to 252 s in 5 minutes.
+
+**Open.** The rewrite is still missed beside such a later file (`sync_within_rewrite_beside_spool_file`, an expected failure). By reading, so it is if only the successor has moved
+between shards, and at a barrier. The shards would have to exchange their new names.
 
 **Tests.** `sync_within_a_rewrite_waits_for_the_deleted_version_and_not_for_the_later_one`, `sync_within_a_rewrite_in_a_recreated_directory_keeps_the_deleted_version_in_the_lag`,
-`sync_skips_the_files_of_temporary_directories_although_they_have_one_name`; the cases `sync_within_rewrite_skips_version` and `sync_within_rewrite_of_recreated_directory`.
+`sync_skips_the_files_of_temporary_directories_although_they_have_one_name`; the cases `sync_within_rewrite_skips_version`, `sync_within_rewrite_of_recreated_directory`,
+`sync_within_rewrite_on_other_shard` and `lag_omits_file_of_other_rewrites`.

@@ -36,6 +36,9 @@ def check_lag(work_directory: Path) -> Result:
     if not IS_CONTROL:
         path.parent.rmdir()
         path.parent.mkdir()
+    if os.environ.get("SPOOL") == "1":
+        (staging / "spool").write_bytes(os.urandom(2 * MIB))
+        (staging / "spool").rename(path.with_name("spool")).unlink()
     if os.environ.get("SYNC") == "1":
         subprocess.Popen([BINARY, "sync", austin, "--timeout", "120"], stdout=subprocess.DEVNULL)
     time.sleep(17)

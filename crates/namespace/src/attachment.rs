@@ -70,7 +70,7 @@ impl AttachmentData for FileData {
         let operation = peek_operation(payload)?;
         let kind = match &operation.change {
             Change::File(FileChange::Write { .. }) if is_rewrite(payload) => {
-                ReplacementKind::Discard { path_id: id, name_id: None }
+                ReplacementKind::Discard { path_id: id, name_id: None, has_remote_path: false }
             }
             Change::File(FileChange::Write { .. }) => ReplacementKind::Edit,
             Change::File(FileChange::Unlink { release: Release::None, .. }) => ReplacementKind::Move,
@@ -81,7 +81,10 @@ impl AttachmentData for FileData {
             }
             Change::File(FileChange::Unlink { tombstone, .. }) => {
                 let (path_id, name_id) = compute_path_ids(&tombstone.link.location);
-                ReplacementKind::Discard { path_id, name_id: Some(name_id) }
+                let shards = &self.state.shards;
+                let has_remote_path =
+                    shards.get_home_shard(tombstone.link.location.parent) != shards.get_home_shard(Inode(id));
+                ReplacementKind::Discard { path_id, name_id: Some(name_id), has_remote_path }
             }
             _ => return None,
         };

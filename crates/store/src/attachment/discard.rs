@@ -86,6 +86,7 @@ impl Fetcher {
         let mut discarded = DiscardedVersions { gap_end, imported, ..DiscardedVersions::default() };
         let is_scan_complete = queue.lifetimes.scanned >= last_item.min(self.leader.streams.get_usable(self.origin));
         let needed_bytes = needed.iter().map(|version| version.byte_count).max().unwrap_or(0);
+        let retention_nanos = self.store.shards.options.retention_time.as_nanos() as u64;
         let gaps = self.get_progress().gaps.borrow();
         // A `sync` that this shard has passed can be in a gap, and then waits for the barrier. This only selects the priority.
         let is_sync_in_gap = gaps.has_sync_start(0..self.get_progress().complete.get().saturating_add(1));
@@ -100,6 +101,10 @@ impl Fetcher {
             // Another site that has replaced it can have relied on all writes of the origin up to `gap_end`.
             let (is_replaced_by_origin, replaced_by) =
                 (replaced_at.is_some() || !is_scan_complete, replaced_at.unwrap_or(gap_end));
+            // A `sync` that started within the retention time can be within a rewrite that this shard does not see.
+            is_rewritten |= is_expired
+                && queue.lifetimes.may_have_remote_rewrite(&lifetime)
+                && gaps.has_awaited_position(replaced_by..replaced_by.saturating_add(retention_nanos));
             // Another shard can have rewritten its path, so the gap ends this early only for an exempt position.
             if is_expired && !is_rewritten && end.is_some_and(|end| gaps.has_exempt_position(replaced_by..end)) {
                 end = Some(replaced_by);

@@ -35,6 +35,8 @@ pub(super) struct Lifetime {
     pub is_rewritten: bool,
     /// That of its deletion.
     pub name_id: Option<u64>,
+    /// That of its deletion.
+    pub has_remote_path: bool,
     /// The start of the first namesake that was written after its deletion and is deleted too.
     pub namesake_start: Option<u64>,
     /// Whether a version that was written before its deletion was deleted at its path too. It then ends at `namesake_start`.
@@ -71,6 +73,8 @@ pub(super) struct Lifetimes {
     pub scanned: u64,
     subjects: HashMap<u64, SubjectHistory>,
     version_count: usize,
+    /// The greatest start of a version with `has_remote_path`.
+    last_remote_start: u64,
     /// The discarded version of each path whose lifetime has no end yet.
     discarded: HashMap<u64, VersionKey>,
     names: HashMap<u64, NameHistory>,
@@ -101,6 +105,12 @@ impl Lifetimes {
     pub fn has_pending_namesake(&self, lifetime: &Lifetime) -> bool {
         let history = lifetime.name_id.and_then(|name_id| self.names.get(&name_id));
         lifetime.namesake_start.is_none() && history.is_some_and(|each| Some(each.reused_at) >= lifetime.replaced_at)
+    }
+
+    /// Whether to assume that another shard has a rewrite of the version with `lifetime`. All such versions existed at one instant,
+    /// so a stream of temporary files adds no more of them.
+    pub fn may_have_remote_rewrite(&self, lifetime: &Lifetime) -> bool {
+        lifetime.has_remote_path && lifetime.replaced_at > Some(self.last_remote_start)
     }
 
     pub fn add_rewrite(&mut self, path_id: u64) {
@@ -145,19 +155,23 @@ impl Lifetimes {
             return;
         }
         if byte_count < std::mem::replace(&mut history.byte_count, byte_count) && kind == ReplacementKind::Edit {
-            kind = ReplacementKind::Discard { path_id: id, name_id: None };
+            kind = ReplacementKind::Discard { path_id: id, name_id: None, has_remote_path: false };
         }
         if kind != ReplacementKind::Edit {
             history.removed_at = timestamp;
         }
         let Some(lifetime) = history.lifetimes.last_mut().filter(|last| last.replaced_at.is_none()) else { return };
         lifetime.replaced_at = Some(timestamp);
-        let ReplacementKind::Discard { path_id, name_id } = kind else {
+        let ReplacementKind::Discard { path_id, name_id, has_remote_path } = kind else {
             lifetime.end = Some(timestamp);
             return;
         };
         (lifetime.is_rewritten, lifetime.name_id) = (byte_count > 0, name_id);
         let start = lifetime.start;
+        if has_remote_path {
+            lifetime.has_remote_path = true;
+            self.last_remote_start = self.last_remote_start.max(start);
+        }
         if let Some(name_id) = name_id {
             self.add_deletion(name_id, timestamp, (id, start));
         }
@@ -268,7 +282,12 @@ mod tests {
         let (mut lifetimes, versions) = (Lifetimes::default(), [(1, 10), (2, 20), (3, 30)]);
         for ((id, timestamp), path_id) in versions.into_iter().zip([7, 8, 7]) {
             lifetimes.add_version((id, timestamp), 100);
-            lifetimes.add_replacement(id, timestamp + 1, ReplacementKind::Discard { path_id, name_id: None }, 0);
+            lifetimes.add_replacement(
+                id,
+                timestamp + 1,
+                ReplacementKind::Discard { path_id, name_id: None, has_remote_path: false },
+                0,
+            );
         }
         assert_eq!(list_ends(&lifetimes, &versions), [Some(30), None, None]);
         lifetimes.expire_versions(21, 99);
@@ -281,7 +300,12 @@ mod tests {
         for (version @ (id, _), deleted_at) in versions.into_iter().zip([20, 30, 40]) {
             lifetimes.add_version(version, 100);
             lifetimes.add_replacement(id, deleted_at - 1, ReplacementKind::Move, 0);
-            lifetimes.add_replacement(id, deleted_at, ReplacementKind::Discard { path_id: 7, name_id: Some(8) }, 0);
+            lifetimes.add_replacement(
+                id,
+                deleted_at,
+                ReplacementKind::Discard { path_id: 7, name_id: Some(8), has_remote_path: false },
+                0,
+            );
         }
         assert_eq!(list_ends(&lifetimes, &versions), [Some(25), None, None]);
     }

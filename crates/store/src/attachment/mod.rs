@@ -82,7 +82,8 @@ pub enum ReplacementKind {
     Move,
     /// By nothing, or by what can be a fragment. Successive versions of one path have the same `path_id`, unless a directory
     /// of it was replaced. If they were deleted, they then still have the same `name_id`, as unrelated ones can.
-    Discard { path_id: u64, name_id: Option<u64> },
+    /// With `has_remote_path`, the directory belongs to another shard than the subject, and so can a rewrite.
+    Discard { path_id: u64, name_id: Option<u64>, has_remote_path: bool },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]

@@ -3,7 +3,8 @@
 //! It ends when an edit or a rename replaces the version. A deletion or truncation can instead be the first step of a rewrite,
 //! and neither the absent file nor a fragment is a substitute. Such a version is *discarded*, and its lifetime ends only:
 //!
-//! - at the next version of its path that is final, because it was discarded too;
+//! - at the next version of its path that is final, because it was discarded too. If it has had another path, only a version
+//!   that was written after its deletion counts, because unrelated files can be deleted through one name;
 //! - or when it *expires*, [`crate::StoreOptions::retention_time`] later. It is still fetched if a rewrite has started.
 //!
 //! A file with the same name in another directory, a *namesake*, can be a rewrite too, because that directory can have replaced the former
@@ -34,8 +35,12 @@ pub(super) struct Lifetime {
     pub is_rewritten: bool,
     /// That of its deletion.
     pub name_id: Option<u64>,
+    /// That of its deletion.
+    pub has_remote_path: bool,
     /// The start of the first namesake that was written after its deletion and is deleted too.
     pub namesake_start: Option<u64>,
+    /// Whether a version that was written before its deletion was deleted at its path too. It then ends at `namesake_start`.
+    pub has_concurrent_successor: bool,
 }
 
 /// The deleted versions of one name that have no `namesake_start`.
@@ -55,6 +60,8 @@ struct SubjectHistory {
     byte_count: u64,
     /// The last replacement that was no edit.
     removed_at: u64,
+    /// Whether it has left a path while a version was pending.
+    has_moved: bool,
 }
 
 /// A version, by its subject and timestamp.
@@ -66,6 +73,8 @@ pub(super) struct Lifetimes {
     pub scanned: u64,
     subjects: HashMap<u64, SubjectHistory>,
     version_count: usize,
+    /// The greatest start of a version with `has_remote_path`.
+    last_remote_start: u64,
     /// The discarded version of each path whose lifetime has no end yet.
     discarded: HashMap<u64, VersionKey>,
     names: HashMap<u64, NameHistory>,
@@ -96,6 +105,12 @@ impl Lifetimes {
     pub fn has_pending_namesake(&self, lifetime: &Lifetime) -> bool {
         let history = lifetime.name_id.and_then(|name_id| self.names.get(&name_id));
         lifetime.namesake_start.is_none() && history.is_some_and(|each| Some(each.reused_at) >= lifetime.replaced_at)
+    }
+
+    /// Whether to assume that another shard has a rewrite of the version with `lifetime`. All such versions existed at one instant,
+    /// so a stream of temporary files adds no more of them.
+    pub fn may_have_remote_rewrite(&self, lifetime: &Lifetime) -> bool {
+        lifetime.has_remote_path && lifetime.replaced_at > Some(self.last_remote_start)
     }
 
     pub fn add_rewrite(&mut self, path_id: u64) {
@@ -135,26 +150,50 @@ impl Lifetimes {
             self.add_rewrite(id);
         }
         let Some(history) = self.subjects.get_mut(&id) else { return };
+        if kind == ReplacementKind::Move {
+            history.has_moved = true;
+            return;
+        }
         if byte_count < std::mem::replace(&mut history.byte_count, byte_count) && kind == ReplacementKind::Edit {
-            kind = ReplacementKind::Discard { path_id: id, name_id: None };
+            kind = ReplacementKind::Discard { path_id: id, name_id: None, has_remote_path: false };
         }
         if kind != ReplacementKind::Edit {
             history.removed_at = timestamp;
         }
         let Some(lifetime) = history.lifetimes.last_mut().filter(|last| last.replaced_at.is_none()) else { return };
         lifetime.replaced_at = Some(timestamp);
-        let ReplacementKind::Discard { path_id, name_id } = kind else {
+        let ReplacementKind::Discard { path_id, name_id, has_remote_path } = kind else {
             lifetime.end = Some(timestamp);
             return;
         };
         (lifetime.is_rewritten, lifetime.name_id) = (byte_count > 0, name_id);
         let start = lifetime.start;
+        if has_remote_path {
+            lifetime.has_remote_path = true;
+            self.last_remote_start = self.last_remote_start.max(start);
+        }
         if let Some(name_id) = name_id {
             self.add_deletion(name_id, timestamp, (id, start));
         }
         self.expiry_queue.push_back((timestamp, path_id, (id, start)));
         if let Some(predecessor) = self.discarded.insert(path_id, (id, start)) {
-            self.end_lifetime(predecessor, start, false);
+            self.add_final_successor(predecessor, start);
+        }
+    }
+
+    /// The version with `successor_start` was discarded at the same path as `version`.
+    fn add_final_successor(&mut self, version @ (id, _): VersionKey, successor_start: u64) {
+        let has_moved = self.subjects.get(&id).is_some_and(|history| history.has_moved);
+        match self.find_lifetime_mut(version) {
+            Some(lifetime)
+                if has_moved && lifetime.name_id.is_some() && lifetime.replaced_at > Some(successor_start) =>
+            {
+                lifetime.has_concurrent_successor = true;
+                if let Some(end) = lifetime.namesake_start {
+                    self.end_lifetime(version, end, false);
+                }
+            }
+            _ => self.end_lifetime(version, successor_start, false),
         }
     }
 
@@ -165,6 +204,9 @@ impl Lifetimes {
         for (_, predecessor) in predecessors {
             if let Some(lifetime) = self.find_lifetime_mut(predecessor) {
                 lifetime.namesake_start = Some(start);
+                if lifetime.has_concurrent_successor && lifetime.end.is_none() {
+                    self.end_lifetime(predecessor, start, false);
+                }
             }
         }
     }
@@ -177,6 +219,8 @@ impl Lifetimes {
             self.expiry_queue.pop_front();
             if self.discarded.get(&path_id) == Some(&version) {
                 self.discarded.remove(&path_id);
+            }
+            if self.find_lifetime(version).is_some_and(|each| each.replaced_at.is_some() && each.end.is_none()) {
                 self.end_lifetime(version, end, true);
             }
         }
@@ -238,10 +282,31 @@ mod tests {
         let (mut lifetimes, versions) = (Lifetimes::default(), [(1, 10), (2, 20), (3, 30)]);
         for ((id, timestamp), path_id) in versions.into_iter().zip([7, 8, 7]) {
             lifetimes.add_version((id, timestamp), 100);
-            lifetimes.add_replacement(id, timestamp + 1, ReplacementKind::Discard { path_id, name_id: None }, 0);
+            lifetimes.add_replacement(
+                id,
+                timestamp + 1,
+                ReplacementKind::Discard { path_id, name_id: None, has_remote_path: false },
+                0,
+            );
         }
         assert_eq!(list_ends(&lifetimes, &versions), [Some(30), None, None]);
         lifetimes.expire_versions(21, 99);
         assert_eq!(list_ends(&lifetimes, &versions), [Some(30), Some(99), None]);
+    }
+
+    #[test]
+    fn a_moved_version_lasts_until_a_successor_that_was_written_after_its_deletion() {
+        let (mut lifetimes, versions) = (Lifetimes::default(), [(1, 10), (2, 15), (3, 25)]);
+        for (version @ (id, _), deleted_at) in versions.into_iter().zip([20, 30, 40]) {
+            lifetimes.add_version(version, 100);
+            lifetimes.add_replacement(id, deleted_at - 1, ReplacementKind::Move, 0);
+            lifetimes.add_replacement(
+                id,
+                deleted_at,
+                ReplacementKind::Discard { path_id: 7, name_id: Some(8), has_remote_path: false },
+                0,
+            );
+        }
+        assert_eq!(list_ends(&lifetimes, &versions), [Some(25), None, None]);
     }
 }

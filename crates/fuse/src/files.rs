@@ -6,6 +6,7 @@
 //! has claimed the file.
 
 use std::cell::{Cell, RefCell};
+use std::convert::Infallible;
 use std::ops::Deref;
 use std::rc::Rc;
 use std::time::Duration;
@@ -13,7 +14,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use fuser::{Errno, FallocateFlags, FileHandle, FopenFlags, INodeNo, OpenFlags, Whence, WriteFlags};
 use nix::unistd::{SysconfVar, sysconf};
-use pandofs_client::{Error, File, LockOwner, OpenOptions, PageCache, ThreadId, VersionId};
+use pandofs_client::{Capabilities, Error, File, LockOwner, OpenOptions, PageCache, ThreadId, VersionId};
 
 use crate::context::Context;
 use crate::convert::{is_plain_read, to_open_options};
@@ -90,7 +91,12 @@ impl Context {
     pub fn set_editing_user(&self, file: &OpenFile) {
         let primary = self.client.get_credentials();
         if file.has_set_id_bits() || file.get_editing_uid() != primary.uid {
-            file.set_editing_user(read_credentials(primary.clone(), self.thread_id));
+            let mut user = read_credentials(primary.clone(), self.thread_id);
+            // The nodes ignore the capabilities of a squashed root, so its commit clears the set-id bits.
+            if user.is_root() && self.mount.flags.is_root_squashed {
+                user.capabilities = Some(Box::new(Capabilities { bits: 0, mapped_ids: None }));
+            }
+            file.set_editing_user(user);
         }
     }
 
@@ -254,6 +260,19 @@ impl Context {
         }
     }
 
+    /// Starts a `copy_file_range` like a `read` of `source_handle`. After `EOPNOTSUPP` the kernel copies through its page
+    /// cache. After `ENOSYS` it would also stop sending this request.
+    pub async fn prepare_copy(&self, source_handle: FileHandle, target_node: INodeNo) -> Result<Infallible, Failure> {
+        let file = self.mount.files.get(source_handle)?;
+        // During this request the kernel holds the lock of `target_node`, and can ignore a new size of it.
+        if !file.is_direct && file.node.id != target_node.0 {
+            self.use_file(&file).get_attributes().await?;
+            file.node.wait_for_invalidation().await;
+            self.start_cached_read(&file).await;
+        }
+        Err(Errno::EOPNOTSUPP.into())
+    }
+
     pub async fn seek_file(&self, handle: FileHandle, offset: u64, whence: Whence) -> Result<u64, Failure> {
         let (file, is_hole) = (self.mount.files.get(handle)?, whence == Whence::Hole);
         self.use_file(&file).get_attributes().await?;
@@ -395,6 +414,7 @@ impl Context {
             self.use_file(&file).extend_size(end).await?;
             file.node.record_size(end);
         }
+        self.use_file(&file).finish_allocation().await?;
         if file.is_direct {
             file.node.wait_for_invalidation().await;
         }
@@ -405,10 +425,13 @@ impl Context {
     pub async fn flush_file(&self, handle: FileHandle, owner: LockOwner) -> Result<(), Failure> {
         let file = self.mount.files.get(handle)?;
         file.closer.set(Some(ThreadId(self.thread_id)));
-        let released = self.use_file(&file).release_owner(owner).await;
-        let edit_number = file.get_edit_number();
-        // A read-only handle neither waits for the edits of other handles nor reports their errors.
-        let saved = if file.is_writable() { self.use_file(&file).sync().await } else { Ok(()) };
+        let sync = async {
+            let edit_number = file.get_edit_number();
+            // A read-only handle neither waits for the edits of other handles nor reports their errors.
+            let saved = if file.is_writable() { self.use_file(&file).sync().await } else { Ok(()) };
+            (edit_number, saved)
+        };
+        let (released, (edit_number, saved)) = file.run_release(self.use_file(&file).release_owner(owner), sync).await;
         // The release would otherwise commit the edits over what others save after this call.
         if saved.is_err() {
             file.killed_edit_number.update(|number| number.max(Some(edit_number)));

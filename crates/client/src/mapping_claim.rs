@@ -9,8 +9,8 @@ use std::time::Duration;
 
 use futures_util::future::{join, join_all, select};
 use pandofs_protocol::{
-    Call, ClaimAction, ClaimRequests, ClaimSession, ClaimTicket, ClaimWatch, Claimant, LockRegistration, MappingClaim,
-    OpenFile, ShardMap,
+    CLAIM_WATCH_TIME, Call, ClaimAction, ClaimRequests, ClaimSession, ClaimTicket, ClaimWatch, Claimant, LOCK_LEASE,
+    LockRegistration, MappingClaim, OpenFile, ShardMap,
 };
 use pandofs_runtime::HashMap;
 use pandofs_transport::ShardId;
@@ -45,6 +45,26 @@ pub(crate) struct HeldClaim {
     session: Cell<Option<ClaimSession>>,
     /// The locks of the file at the last watch that has confirmed the claim.
     confirmed_locks: Cell<Option<LockRegistration>>,
+    /// When that watch was sent.
+    confirmed_at: Cell<ClockReading>,
+}
+
+/// The monotonic clock stops while the host is suspended, and the wall clock can be set back.
+#[derive(Clone, Copy)]
+struct ClockReading {
+    monotonic_time: Duration,
+    wall_time: Duration,
+}
+
+impl ClockReading {
+    fn new(client: &Client) -> Self {
+        let runtime = client.get_runtime();
+        Self { monotonic_time: runtime.get_monotonic_time(), wall_time: Duration::from_nanos(runtime.get_wall_time()) }
+    }
+
+    fn get_time_since(self, earlier: Self) -> Duration {
+        (self.monotonic_time - earlier.monotonic_time).max(self.wall_time.saturating_sub(earlier.wall_time))
+    }
 }
 
 impl FileState {
@@ -52,12 +72,51 @@ impl FileState {
     pub fn find_claim(&self) -> Option<Rc<HeldClaim>> {
         self.claim.borrow().upgrade().filter(|claim| claim.session.get().is_some())
     }
+
+    /// Whether another client can have held the claim since the last refresh. Unsaved stores must not be rebased on its version.
+    pub fn may_be_evicted(&self) -> bool {
+        self.claim.borrow().upgrade().is_some_and(|claim| {
+            (self.pages.has_claim_gap.get() || claim.may_have_expired()) && !claim.is_replaced_by_lock()
+        })
+    }
+
+    pub fn fence_mapping(&self) {
+        tracing::warn!(inode = ?self.get_inode(), "the claim on a mapped file is lost");
+        self.fence_handles();
+    }
 }
 
 impl HeldClaim {
     fn new(client: &Client, request: MappingClaim, session: Option<ClaimSession>) -> Self {
         let (request, session) = (Cell::new(request), Cell::new(session));
-        Self { client: client.clone(), state: Weak::new(), request, session, confirmed_locks: Cell::new(None) }
+        let (confirmed_locks, confirmed_at) = (Cell::new(None), Cell::new(ClockReading::new(client)));
+        Self { client: client.clone(), state: Weak::new(), request, session, confirmed_locks, confirmed_at }
+    }
+
+    fn may_have_expired(&self) -> bool {
+        ClockReading::new(&self.client).get_time_since(self.confirmed_at.get()) >= LOCK_LEASE
+    }
+
+    /// Call after a node has granted or refused the claim. After a gap, a grant starts the refresh that ends it.
+    fn update_claim_gap(self: &Rc<Self>) {
+        let (Some(state), session) = (self.state.upgrade(), self.session.get()) else { return };
+        state.pages.has_claim_gap.update(|has_gap| has_gap || session.is_none() || self.may_have_expired());
+        if session.is_none() || !state.pages.has_claim_gap.get() {
+            return;
+        }
+        self.confirmed_at.set(ClockReading::new(&self.client));
+        let (client, claim) = (self.client.with_thread(ThreadId::UNKNOWN), Rc::downgrade(self));
+        let find_state = move || claim.upgrade().filter(|claim| claim.session.get() == session)?.state.upgrade();
+        self.client.get_runtime().spawn(async move {
+            while let Some(state) = find_state().filter(|state| state.check_not_fenced().is_ok()) {
+                let error = client.refresh_state(&state, AccessMask::READ_WRITE).await.err();
+                if error.is_none_or(|error| error.is_not_found()) && find_state().is_some() {
+                    return state.pages.has_claim_gap.set(false);
+                }
+                drop(state);
+                client.get_runtime().sleep(CLAIM_WATCH_TIME).await;
+            }
+        });
     }
 
     /// The locks of the file, unless they are older than the claim's last confirmation. Such a lock can guard a mapping for its
@@ -105,14 +164,14 @@ impl HeldClaim {
             // The next watch repeats it.
             Err(_) => return,
         }
+        self.update_claim_gap();
         // Otherwise the mapping may be gone. Each watch tries again, and a write-back checks the claim.
         if let Some(state) = self.state.upgrade().filter(|state| state.pages.has_been_mapped.get())
             && self.session.get().is_none()
             && (state.editor.has_write_back() || is_locked)
             && !self.is_replaced_by_lock()
         {
-            tracing::warn!(inode = ?self.request.get().inode, "the claim on a mapped file is lost");
-            state.fence_handles();
+            state.fence_mapping();
         }
     }
 }
@@ -166,6 +225,7 @@ impl File {
             .or_insert_with(start_watch)
             .insert((request.inode, request.token), Rc::downgrade(&claim));
         self.state.claim.replace(Rc::downgrade(&claim));
+        claim.update_claim_gap();
         self.claim = Some(claim);
         Ok(true)
     }
@@ -228,7 +288,14 @@ impl Client {
     }
 
     async fn send_watch(&self, watch: ClaimWatch) -> Result<ClaimRequests, Error> {
-        expect_reply!(self.send_call(Call::WatchClaims(watch)).await?, ClaimRequests)
+        let sent_at = ClockReading::new(self);
+        let requests = expect_reply!(self.send_call(Call::WatchClaims(watch)).await?, ClaimRequests)?;
+        for claim in self.shared.claims.shards.borrow()[&watch.shard].values().filter_map(Weak::upgrade) {
+            if claim.session.get() == Some(requests.session) {
+                claim.confirmed_at.set(sent_at);
+            }
+        }
+        Ok(requests)
     }
 
     async fn watch_claims(self, shard: ShardId, claimant: Claimant) {

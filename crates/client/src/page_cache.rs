@@ -50,6 +50,8 @@ struct Change {
     new: Snapshot,
     /// The ranges that the cache has read or written since.
     current_ranges: RefCell<Vec<Range<u64>>>,
+    /// Whether another claimant can have made the change, so that a write-back of the old pages fences the file.
+    follows_eviction: bool,
 }
 
 impl Change {
@@ -90,6 +92,8 @@ pub(crate) struct Pages {
     /// Whether the write-through cache can lack the next edit.
     is_cache_distrusted: Cell<bool>,
     pub has_been_mapped: Cell<bool>,
+    /// The claim has expired or was refused, and no refresh has followed its next grant yet.
+    pub has_claim_gap: Cell<bool>,
     /// A commit has changed the file while another client had its claim, and that client may not know yet.
     pub is_mapped_elsewhere: Cell<bool>,
     pub reads: PageReads,
@@ -173,6 +177,10 @@ impl File {
                     return Ok(());
                 };
                 drop(guard);
+                if change.follows_eviction {
+                    self.state.fence_mapping();
+                    return self.state.check_not_fenced();
+                }
                 change.update_pages(offset, &mut data).await?;
             }
         };
@@ -208,6 +216,7 @@ impl File {
                 state,
                 get_range(wrong_offset),
                 (state.editor.take_snapshot(&get_range(offset)), offset),
+                false,
             );
         }
         Ok(())
@@ -223,6 +232,7 @@ impl File {
                 &self.state,
                 offset..offset.saturating_add(length),
                 (cached.take_snapshot(&(0..length)), 0),
+                false,
             );
         }
     }
@@ -242,7 +252,7 @@ impl File {
         self.record_earlier_stores();
         state.pages.start_invalidation(first_offset, self.get_size(), current_cache);
         match old {
-            Some(old) => self.client.record_change(state, range.clone(), (old, range.start)),
+            Some(old) => self.client.record_change(state, range.clone(), (old, range.start), false),
             None => state.pages.mark_current(&range),
         }
         Ok(())
@@ -271,8 +281,9 @@ impl Client {
         state.editor.rebase_and_merge(manifest).await?;
         snapshots.into_iter().for_each(|(cache, content)| cache.keep_longer_content(content, size));
         state.set_base(attributes, content.version);
-        state.set_site_update(content.version.origin == self.get_site());
-        self.finish_base_change(state, old);
+        let is_local_change = content.version.origin == self.get_site();
+        state.set_site_update(is_local_change);
+        self.finish_base_change(state, old, is_local_change);
         Ok(())
     }
 
@@ -284,23 +295,27 @@ impl Client {
             cache.keep_longer_content(state.editor.take_snapshot(&WHOLE_FILE), state.editor.get_size());
         }
         state.editor.clear_base();
-        self.finish_base_change(state, old);
+        self.finish_base_change(state, old, true);
     }
 
-    /// Ends a change of the base, before which the content was `old`.
-    fn finish_base_change(&self, state: &Rc<FileState>, old: Option<Snapshot>) {
+    /// Ends a change of the base, before which the content was `old`. `is_local_change` is set if this site has made it.
+    fn finish_base_change(&self, state: &Rc<FileState>, old: Option<Snapshot>, is_local_change: bool) {
         state.renew_edit_times(FileTime::from_nanoseconds(self.get_runtime().get_wall_time()));
         state.pages.start_invalidation(0, state.editor.get_size(), None);
         state.pages.list_caches().iter().for_each(|cache| cache.record_replacement());
+        let follows_eviction = is_local_change && state.may_be_evicted();
         if let Some(old) = old {
-            self.record_change(state, WHOLE_FILE, (old, 0));
+            self.record_change(state, WHOLE_FILE, (old, 0), follows_eviction);
+        }
+        if follows_eviction && state.editor.has_write_back() {
+            state.fence_mapping();
         }
     }
 
     /// Keeps the change of `range` from `old` to the current content until the running invalidations have ended.
-    fn record_change(&self, state: &Rc<FileState>, range: Range<u64>, old: (Snapshot, u64)) {
+    fn record_change(&self, state: &Rc<FileState>, range: Range<u64>, old: (Snapshot, u64), follows_eviction: bool) {
         let (pages, new) = (&state.pages, state.editor.take_snapshot(&range));
-        let change = Rc::new(Change { range, old, new, current_ranges: RefCell::default() });
+        let change = Rc::new(Change { range, old, new, current_ranges: RefCell::default(), follows_eviction });
         pages.changes.borrow_mut().push_back(change.clone());
         for changes in pages.write_backs.borrow().iter().filter_map(Weak::upgrade) {
             changes.borrow_mut().push_back(change.clone());

@@ -175,3 +175,39 @@ fn a_new_exclusive_lock_on_the_whole_file_replaces_a_lost_claim_beside_a_range_l
         });
     }
 }
+
+#[test]
+fn an_expired_claim_fences_unsaved_stores_only_if_the_file_has_changed() {
+    for (has_unsaved_store, is_changed) in [(true, true), (true, false), (false, true)] {
+        run_test(7, async |fixture| {
+            let ((process, client), other) = (fixture.create_pausable_client(), fixture.create_client(AUSTIN));
+            let write_bytes = async |offset, data| {
+                let file = open_path(&other, "f", OpenOptions::WRITE).await;
+                file.write_at(offset, data).await.and(file.close().await).unwrap();
+            };
+            client.write_file(b"f", b"000").await.unwrap();
+            let file = claim_file(&client).await.unwrap();
+            file.write_back_pages(0, b"A".into()).await.unwrap();
+            if !has_unsaved_store {
+                file.sync().await.unwrap();
+            }
+            process.pause();
+            fixture.sleep(2 * LOCK_LEASE).await;
+            if is_changed {
+                write_bytes(0, b"B").await;
+            }
+            process.resume();
+            if has_unsaved_store && is_changed {
+                assert!(file.sync().await.is_err());
+                return assert_eq!(other.read_file(b"f").await.unwrap(), "B00");
+            }
+            file.sync().await.unwrap();
+            // The restored claim merges stores with the writes of other clients again.
+            fixture.sleep(Duration::from_secs(3)).await;
+            file.write_back_pages(1, b"C".into()).await.unwrap();
+            write_bytes(2, b"D").await;
+            file.write_back_pages(1, b"E".into()).await.and(file.sync().await).unwrap();
+            assert_eq!(other.read_file(b"f").await.unwrap(), if is_changed { "BED" } else { "AED" });
+        });
+    }
+}

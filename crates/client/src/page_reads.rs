@@ -203,6 +203,17 @@ impl File {
         self.state.pages.reads.admitted_calls.clone()
     }
 
+    /// Call for each request of a system call that bypasses the cache and can take several. Other threads then wait for it as
+    /// for a cached read. The request counts as running until the result is dropped.
+    pub async fn start_direct_read(&self, is_first_request: bool) -> impl Sized {
+        let (reads, runtime, thread) = (&self.state.pages.reads, self.client.get_runtime(), self.get_caller().thread);
+        if is_first_request {
+            let _admission = self.admit_cached_read().await;
+            reads.start_call(runtime, thread);
+        }
+        reads.start_read(runtime, thread)
+    }
+
     /// Completes once the system calls of [`Self::record_cached_read`] have returned. No new ones may start meanwhile.
     pub async fn wait_for_cached_reads(&self, is_cancelled: impl Fn() -> bool) {
         self.client.with_thread(ThreadId::UNKNOWN).wait_for_read_calls(&self.state, is_cancelled).await;

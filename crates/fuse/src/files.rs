@@ -19,6 +19,7 @@ use pandofs_client::{Capabilities, Error, File, LockOwner, OpenOptions, PageCach
 use crate::context::Context;
 use crate::convert::{is_plain_read, to_open_options};
 use crate::credentials::read_credentials;
+use crate::direct_reads::{DirectReads, get_read_count};
 use crate::errno::Failure;
 use crate::nodes::NodeId;
 use crate::open_node::OpenNode;
@@ -57,6 +58,7 @@ pub(crate) struct OpenFile {
     /// always does, because those of an open file have no timeout.
     pub awaits_permission_check: Cell<bool>,
     append_parts: AppendParts,
+    direct_reads: DirectReads,
     has_cached_appends: Cell<bool>,
     /// The version at the open, if the handle reads it through the page cache and no handle was writing.
     page_version: Option<VersionId>,
@@ -64,6 +66,11 @@ pub(crate) struct OpenFile {
 
 fn get_page_bytes() -> u64 {
     sysconf(SysconfVar::PAGE_SIZE).ok().flatten().map_or(u64::MAX, |bytes| bytes as u64)
+}
+
+/// The shortest request after which the kernel can continue a system call.
+fn get_min_full_bytes(has_many_buffers: bool) -> u64 {
+    if has_many_buffers { MIN_FULL_DIRECT_WRITE_BYTES } else { MIN_FULL_WRITE_BYTES }
 }
 
 impl OpenFile {
@@ -156,6 +163,7 @@ impl Context {
             killed_edit_number: Cell::new(None),
             awaits_permission_check: Cell::new(false),
             append_parts: AppendParts::default(),
+            direct_reads: DirectReads::default(),
             has_cached_appends: Cell::new(false),
             page_version,
         });
@@ -181,14 +189,16 @@ impl Context {
     ) -> Result<Bytes, Failure> {
         let file = self.mount.files.get(handle)?;
         // For the page cache, the kernel has asked for the attributes itself.
-        if file.is_direct {
-            self.use_file(&file).get_attributes().await?;
-        }
+        let direct_read = if file.is_direct { self.prepare_direct_read(&file, offset, length).await? } else { None };
         let data = loop {
             if let Some(data) = self.attempt_read(&file, offset, length, flags).await? {
                 break data;
             }
         };
+        if let Some((read_count, _running_read)) = direct_read.filter(|_| data.len() == length as usize) {
+            let now = self.client.get_runtime().get_monotonic_time();
+            file.direct_reads.record_call(self.thread_id, read_count, offset + u64::from(length), now);
+        }
         let is_padded = !file.is_direct && flags.0 & libc::O_DIRECT == 0 && data.len() < length as usize;
         if is_padded {
             file.node.wait_for_truncated_size(offset + data.len() as u64).await;
@@ -202,6 +212,31 @@ impl Context {
             }
         }
         Ok(data)
+    }
+
+    /// Moves `file` to the current version, unless the request [continues a system call](crate::direct_reads). If a further
+    /// request can follow, returns the read count of the thread, and a guard to keep until the data is read.
+    async fn prepare_direct_read<'a>(
+        &self,
+        file: &'a OpenFile,
+        offset: u64,
+        length: u32,
+    ) -> Result<Option<(u64, impl Sized + use<'a>)>, Error> {
+        let mut read_count = file.direct_reads.take_call(&self.mount, self.thread_id, offset).await;
+        let is_first_request = read_count.is_none();
+        if is_first_request {
+            self.use_file(file).get_attributes().await?;
+            let may_be_full = |call: SystemCall| {
+                call.is_read() && u64::from(length) >= get_min_full_bytes(call.may_have_many_buffers())
+            };
+            if u64::from(length) >= MIN_FULL_DIRECT_WRITE_BYTES
+                && SystemCall::read(&self.mount, self.thread_id).await.is_some_and(may_be_full)
+            {
+                read_count = get_read_count(&self.mount, self.thread_id).await;
+            }
+        }
+        let Some(read_count) = read_count else { return Ok(None) };
+        Ok(Some((read_count, self.use_file(file).start_direct_read(is_first_request).await)))
     }
 
     /// Returns `None` if the content was replaced while the read was [stalled](crate::stalled_reads).
@@ -371,8 +406,7 @@ impl Context {
         // The kernel also ends a request after a partial page that it has not cached.
         let ends_at_page = !file.is_direct && !offset.is_multiple_of(PAGE_BYTES) && end.is_multiple_of(PAGE_BYTES);
         let has_many_buffers = is_direct && call.is_none_or(|call| call.may_have_many_buffers());
-        let min_length = if has_many_buffers { MIN_FULL_DIRECT_WRITE_BYTES } else { MIN_FULL_WRITE_BYTES };
-        let may_be_full = ends_at_page || length >= min_length;
+        let may_be_full = ends_at_page || length >= get_min_full_bytes(has_many_buffers);
         let call = call.filter(|_| may_be_full || !is_direct);
         let remaining =
             file.append_parts.record_part(&self.mount, self.thread_id, call, offset..end, may_be_full).await;

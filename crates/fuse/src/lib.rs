@@ -11,6 +11,7 @@ mod context;
 mod control;
 mod convert;
 mod credentials;
+mod direct_reads;
 mod directories;
 mod entries;
 mod errno;

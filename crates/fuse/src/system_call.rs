@@ -52,7 +52,11 @@ impl SystemCall {
     }
 
     pub fn is_read(&self) -> bool {
-        [libc::SYS_read, libc::SYS_readv, libc::SYS_pread64, libc::SYS_preadv, libc::SYS_preadv2].contains(&self.number)
+        matches!(self.number, libc::SYS_read | libc::SYS_pread64) || self.is_vectored_read()
+    }
+
+    fn is_vectored_read(&self) -> bool {
+        matches!(self.number, libc::SYS_readv | libc::SYS_preadv | libc::SYS_preadv2)
     }
 
     fn parse(text: &str) -> Option<Self> {
@@ -127,7 +131,11 @@ impl SystemCall {
     }
 
     pub fn may_have_many_buffers(&self) -> bool {
-        !(self.is_plain_write() || self.is_vectored_write() && self.arguments[2] <= FEW_BUFFER_COUNT)
+        if self.is_vectored_write() || self.is_vectored_read() {
+            self.arguments[2] > FEW_BUFFER_COUNT
+        } else {
+            !self.is_plain_write() && !self.is_read()
+        }
     }
 
     /// The number of bytes that the call writes.

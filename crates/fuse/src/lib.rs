@@ -27,6 +27,7 @@ mod kernel_version;
 mod last_attributes;
 mod lookup;
 mod mount;
+mod mount_paths;
 mod negotiation;
 mod nodes;
 mod notifications;

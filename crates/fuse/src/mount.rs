@@ -16,6 +16,7 @@ use crate::adapter::{Adapter, Job};
 use crate::context::MountState;
 use crate::inode_numbers::InodeNumbers;
 use crate::kernel_cache::KernelCache;
+use crate::mount_paths::MountPaths;
 use crate::notifications::Notifications;
 use crate::page_notifications::PageNotifications;
 use crate::read_ahead::raise_read_ahead;
@@ -56,15 +57,16 @@ pub async fn serve_mount(
     on_mounted: impl FnOnce() -> io::Result<()>,
 ) -> io::Result<()> {
     let (mut terminate, mut interrupt) = (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
-    let walker = Walker::start(std::path::absolute(mountpoint)?)
+    let mount_paths = MountPaths::new(mountpoint)?;
+    let walker = Walker::start(mount_paths.clone())
         .inspect_err(|error| tracing::warn!("`getcwd` will not follow the moves of other mounts: {error}"));
-    let size_walker = Walker::start(std::path::absolute(mountpoint)?)
+    let size_walker = Walker::start(mount_paths.clone())
         .inspect_err(|error| tracing::warn!("`SEEK_END` can miss the truncations of other mounts: {error}"));
-    let size_lookups =
-        SizeLookups::new(size_walker.ok(), std::path::absolute(mountpoint)?, client.get_runtime().generate_random());
+    let size_lookups = SizeLookups::new(size_walker.ok(), mount_paths.clone(), client.get_runtime().generate_random());
     // The kernel bounds the queue: it has one request per blocked thread, and a limited number in the background.
     let (job_sender, mut job_receiver) = mpsc::unbounded_channel::<Job>();
     let mut session = Session::new(Adapter::new(job_sender), mountpoint, &create_config(&client, flags))?;
+    mount_paths.record_device();
     on_mounted()?;
     let (runtime, mut unmounter) = (client.get_runtime().clone(), session.unmount_callable());
     let notifications = Notifications::new(session.as_fd().try_clone_to_owned()?);

@@ -5,8 +5,8 @@
 //! locked pages of the file when it takes a new size, so the lookup, which holds the lock of the root, must not bring it.
 
 use std::cell::{Cell, RefCell};
-use std::path::PathBuf;
 use std::rc::{Rc, Weak};
+use std::sync::Arc;
 use std::sync::mpsc::{Receiver, TryRecvError};
 use std::time::Duration;
 
@@ -19,6 +19,7 @@ use crate::context::{Context, MountState};
 use crate::convert::to_file_attr;
 use crate::errno::Failure;
 use crate::files::OpenFile;
+use crate::mount_paths::MountPaths;
 use crate::open_node::OpenNode;
 use crate::reply::DeferredValue;
 use crate::timeouts::TimedAttributes;
@@ -31,7 +32,7 @@ const LOOKUP_TIMEOUT: Duration = Duration::from_millis(500);
 pub(crate) struct SizeLookups {
     /// `None` if the thread could not be started.
     walker: RefCell<Option<Walker>>,
-    mountpoint: PathBuf,
+    mount_paths: Arc<MountPaths>,
     /// Whether the walker has got the reply with the size.
     has_sent_size: Cell<bool>,
     /// Whether the lookup of a locking walker can have made the kernel ignore that reply.
@@ -45,11 +46,11 @@ pub(crate) struct SizeLookups {
 }
 
 impl SizeLookups {
-    pub fn new(walker: Option<Walker>, mountpoint: PathBuf, random: u64) -> Self {
+    pub fn new(walker: Option<Walker>, mount_paths: Arc<MountPaths>, random: u64) -> Self {
         let name = format!(".pandofs-size-{random:x}").into();
         Self {
             walker: RefCell::new(walker),
-            mountpoint,
+            mount_paths,
             has_sent_size: Cell::new(false),
             is_overtaken: Cell::new(false),
             name,
@@ -73,7 +74,7 @@ impl MountState {
         abandoned_walk.take_if(|result| result.try_recv() != Err(TryRecvError::Empty));
         if abandoned_walk.is_some() {
             // That walker waits for a page of another file, and ends afterwards. So does the invalidation of that file.
-            let replacement = lookups.has_sent_size.get().then(|| Walker::start(lookups.mountpoint.clone()));
+            let replacement = lookups.has_sent_size.get().then(|| Walker::start(lookups.mount_paths.clone()));
             let Some(Ok(walker)) = replacement else { return false };
             lookups.walker.replace(Some(walker));
             *abandoned_walk = None;
@@ -105,7 +106,7 @@ impl MountState {
     /// file. No request that holds the lock of the file may wait for this.
     pub async fn send_locked_size(&self, node: &Rc<OpenNode>) -> bool {
         let lookups = &self.size_lookups;
-        let Ok(walker) = Walker::start(lookups.mountpoint.clone()) else { return false };
+        let Ok(walker) = Walker::start(lookups.mount_paths.clone()) else { return false };
         lookups.locking_walkers.borrow_mut().insert(walker.thread_id, Rc::downgrade(node));
         let result = walker.start_empty_chown([&lookups.name, walker.thread_id.to_string().as_bytes()].concat().into());
         let is_sent = loop {

@@ -5,7 +5,8 @@
 
 use std::io;
 use std::os::fd::{OwnedFd, RawFd};
-use std::path::{Path, PathBuf};
+use std::path::Path;
+use std::sync::Arc;
 use std::sync::mpsc::{self, Receiver, Sender};
 
 use bytes::Bytes;
@@ -15,12 +16,13 @@ use nix::sys::stat::{Mode, fstat};
 use nix::unistd::fchownat;
 use pandofs_client::ThreadState;
 
+use crate::mount_paths::MountPaths;
 use crate::processes::read_thread_state;
 
 const DIRECTORY_FLAGS: OFlag = OFlag::O_PATH.union(OFlag::O_DIRECTORY).union(OFlag::O_CLOEXEC);
 
 /// The calls to make, given the mount point, and the sender of whether they have succeeded.
-type Walk = (Box<dyn FnOnce(&Path) -> nix::Result<()> + Send>, Sender<bool>);
+type Walk = (Box<dyn Fn(&Path) -> nix::Result<()> + Send>, Sender<bool>);
 
 pub(crate) struct Walker {
     pub thread_id: u32,
@@ -28,12 +30,12 @@ pub(crate) struct Walker {
 }
 
 impl Walker {
-    pub fn start(mountpoint: PathBuf) -> io::Result<Self> {
+    pub fn start(mount_paths: Arc<MountPaths>) -> io::Result<Self> {
         let ((walks, receiver), (id_sender, id_receiver)) = (mpsc::channel::<Walk>(), mpsc::channel());
         std::thread::Builder::new().name("walker".into()).spawn(move || {
             let _ = id_sender.send(leave_descriptor_table().map(|()| nix::unistd::gettid().as_raw() as u32));
             for (walk, result_sender) in receiver {
-                let _ = result_sender.send(walk(&mountpoint).is_ok());
+                let _ = result_sender.send(mount_paths.run_walk(walk));
             }
         })?;
         Ok(Self { thread_id: id_receiver.recv().map_err(io::Error::other)??, walks })
@@ -56,7 +58,7 @@ impl Walker {
         })
     }
 
-    fn start_calls(&self, walk: impl FnOnce(&Path) -> nix::Result<()> + Send + 'static) -> Receiver<bool> {
+    fn start_calls(&self, walk: impl Fn(&Path) -> nix::Result<()> + Send + 'static) -> Receiver<bool> {
         let (sender, receiver) = mpsc::channel();
         let _ = self.walks.send((Box::new(walk), sender));
         receiver

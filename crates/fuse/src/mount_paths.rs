@@ -1,0 +1,71 @@
+//! Finds the root of the mount after an ancestor of the mount point was renamed, or if only a bind mount remains.
+//!
+//! A descriptor of the root would make `umount` fail with `EBUSY`.
+
+use std::ffi::OsString;
+use std::os::unix::ffi::OsStringExt;
+use std::path::{Path, PathBuf};
+use std::sync::{Arc, OnceLock};
+use std::{fs, io};
+
+pub(crate) struct MountPaths {
+    initial_path: PathBuf,
+    device: OnceLock<Vec<u8>>,
+}
+
+impl MountPaths {
+    /// Call before `mountpoint` is mounted, because this looks it up.
+    pub fn new(mountpoint: &Path) -> io::Result<Arc<Self>> {
+        let initial_path = fs::canonicalize(mountpoint).or_else(|_| std::path::absolute(mountpoint))?;
+        Ok(Arc::new(Self { initial_path, device: OnceLock::new() }))
+    }
+
+    /// Call once the mount exists.
+    pub fn record_device(&self) {
+        if let Some((device, _)) = list_root_mounts().into_iter().rfind(|(_, path)| *path == self.initial_path) {
+            let _ = self.device.set(device);
+        }
+    }
+
+    /// Runs `walk` on the initial path. If the mount has left that, tries its current paths. Returns whether `walk` succeeded.
+    pub fn run_walk(&self, walk: impl Fn(&Path) -> nix::Result<()>) -> bool {
+        if walk(&self.initial_path).is_ok() {
+            return true;
+        }
+        let mounts = list_root_mounts().into_iter().filter(|(device, _)| Some(device) == self.device.get());
+        let paths = Vec::from_iter(mounts.map(|(_, path)| path));
+        !paths.contains(&self.initial_path) && paths.iter().any(|path| walk(path).is_ok())
+    }
+}
+
+/// The device number and the path of each mount that shows the root of its file system.
+fn list_root_mounts() -> Vec<(Vec<u8>, PathBuf)> {
+    let table = fs::read("/proc/self/mountinfo").unwrap_or_default();
+    table.split(|&byte| byte == b'\n').filter_map(parse_root_mount).collect()
+}
+
+fn parse_root_mount(line: &[u8]) -> Option<(Vec<u8>, PathBuf)> {
+    let mut fields = line.split(|&byte| byte == b' ').skip(2);
+    let (device, root) = (fields.next()?, fields.next()?);
+    // Each backslash starts an escape of three octal digits.
+    let mut segments = fields.next()?.split(|&byte| byte == b'\\');
+    let mut path = segments.next()?.to_vec();
+    for segment in segments {
+        let (digits, rest) = segment.split_at_checked(3)?;
+        path.push(u8::from_str_radix(str::from_utf8(digits).ok()?, 8).ok()?);
+        path.extend(rest);
+    }
+    (root == b"/").then(|| (device.to_vec(), OsString::from_vec(path).into()))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn parser_decodes_escapes_and_skips_subdirectory_mounts() {
+        let expected = (b"0:52".to_vec(), PathBuf::from(r"/mnt/a b\c"));
+        assert_eq!(parse_root_mount(br"36 35 0:52 / /mnt/a\040b\134c rw - fuse.pandofs pandofs:a rw"), Some(expected));
+        assert_eq!(parse_root_mount(b"37 35 0:52 /project /mnt/project rw - fuse.pandofs pandofs:a rw"), None);
+    }
+}

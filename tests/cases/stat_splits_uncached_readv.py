@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
-"""One `preadv` with 1,024 buffers returns one version, although its handle bypasses the page cache and another thread calls
-`fstat`. The next `read` at the offset where the last has ended gets the current version.
+"""One `preadv` with 1,024 buffers returns one version, although its handle bypasses the page cache and another
+thread calls `fstat`. The next `read` at the offset where the last has ended gets the current version.
 """
 
 import os

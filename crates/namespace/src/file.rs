@@ -220,16 +220,18 @@ impl File {
     pub fn load_location<S: RowSource>(&self, site: SiteId, source: &mut S) -> Result<FileLocation, S::Error> {
         let (inode, tombstones, is_deleted) = (self.inode, &self.record.tombstones, self.record.is_deleted());
         let key = RowKey::RemoteUnlink(inode).encode_inline();
-        let is_local_unlink = is_deleted
-            && tombstones.iter().any(|each| each.removed_at.origin == site)
-            && (tombstones.len() == 1 || source.get_row(get_file_lock(inode), &key)?.is_none());
+        let row = if is_deleted && tombstones.len() > 1 { source.get_row(get_file_lock(inode), &key)? } else { None };
+        let is_local_unlink =
+            is_deleted && row.is_none() && tombstones.iter().any(|each| each.removed_at.origin == site);
         // A name that this site has removed earlier can be in a directory that more users may read.
         let is_other_name = |each: &&Tombstone| each.is_unlink() && each.removed_at.origin != site;
         let is_own_name = self.record.find_last_unlink().is_some_and(|each| each.removed_at.origin == site);
         let remote_unlink =
             tombstones.iter().rfind(is_other_name).filter(|_| is_deleted && !is_local_unlink && is_own_name);
-        let Location { parent, name } =
-            remote_unlink.map_or(self.get_last_location(), |each| &each.link.location).clone();
+        let Location { parent, name } = match row.filter(|value| !value.is_empty()) {
+            Some(value) => decode_stored(&value),
+            None => remote_unlink.map_or(self.get_last_location(), |each| &each.link.location).clone(),
+        };
         Ok(FileLocation { inode, parent, name, is_deleted, is_local_unlink })
     }
 

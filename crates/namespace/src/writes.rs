@@ -1,6 +1,8 @@
 //! The row writes that follow from a change of a record or an entry. Local calls, merges and splits share them.
 
-use pandofs_crdt::{CollisionChange, DirectoryRecord, DirectoryState, Entry, FileRecord, Inode, Overflow, Union};
+use pandofs_crdt::{
+    CollisionChange, DirectoryRecord, DirectoryState, Entry, FileRecord, Inode, Link, Location, Overflow, Union,
+};
 use pandofs_protocol::NameHash;
 use pandofs_runtime::codec::{InlineValue, encode_inline};
 use pandofs_runtime::probe;
@@ -18,6 +20,8 @@ pub(crate) struct FileSummary {
     created_at: u64,
     /// Only such a file can have a `RemoteUnlink` row. Otherwise its tombstone tells who deleted it.
     has_several_tombstones: bool,
+    /// The loaded visible links of a stored record that has a tombstone.
+    remaining_links: Vec<Link>,
     /// Sorted.
     copies: Vec<Inode>,
     rows: OverflowRows,
@@ -28,7 +32,8 @@ pub(crate) struct FileSummary {
 impl FileSummary {
     /// `record` must be as it was loaded.
     pub fn new(record: &FileRecord) -> Self {
-        Self::with_rows(record, OverflowRows::from_stored(record))
+        let remaining_links = if record.tombstones.is_empty() { Vec::new() } else { record.list_visible_links() };
+        Self { remaining_links, ..Self::with_rows(record, OverflowRows::from_stored(record)) }
     }
 
     fn with_rows(record: &FileRecord, rows: OverflowRows) -> Self {
@@ -43,6 +48,7 @@ impl FileSummary {
             deleted_at,
             created_at: if deleted_at.is_none() { record.changed_at } else { 0 },
             has_several_tombstones: record.tombstones.len() > 1,
+            remaining_links: Vec::new(),
             copies,
             rows,
             predecessors,
@@ -52,6 +58,14 @@ impl FileSummary {
 
     fn is_deleted(&self) -> bool {
         self.deleted_at.is_some()
+    }
+
+    /// The last name of the `deleted` successor of this record, among the links that this site had not yet seen removed.
+    fn find_last_location<'a>(&'a self, deleted: &'a FileRecord) -> Option<&'a Location> {
+        let unlinks = deleted.tombstones.iter().rev().filter(|each| each.is_unlink()).map(|each| &each.link);
+        let is_remaining = |link: &&Link| self.remaining_links.iter().any(|each| each.link_id == link.link_id);
+        let link = deleted.find_first_link().into_iter().chain(unlinks).find(is_remaining);
+        link.or(self.remaining_links.first()).map(|link| &link.location)
     }
 
     fn encode_key(&self, inode: Inode) -> InlineKey {
@@ -134,7 +148,9 @@ pub(crate) fn write_file(
         let key = &RowKey::RemoteUnlink(inode).encode_inline()[..];
         // Only the operations of a local call have the timestamp of their transaction.
         let is_merge = record.tombstones.iter().all(|each| each.removed_at.time != *timestamp);
-        write(if after.is_deleted() && is_merge { Write::Put { key, value: &[] } } else { Write::Delete { key } });
+        let location = before.as_ref().and_then(|before| before.find_last_location(record));
+        let value = &location.map(encode_inline).unwrap_or_default()[..];
+        write(if after.is_deleted() && is_merge { Write::Put { key, value } } else { Write::Delete { key } });
     }
     let old_race = before.as_ref().and_then(|before| before.access_race.as_ref());
     write_access_race(inode, old_race, after.access_race.as_ref(), write);

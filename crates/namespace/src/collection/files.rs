@@ -18,7 +18,7 @@ use super::FILE_GRACE_GENERATIONS;
 use super::leases::{ParentLeases, are_leases_restored};
 use super::purge_log::{PurgeLogRow, trim_purge_log};
 use crate::application::NodeState;
-use crate::file::complete_record;
+use crate::file::{File, complete_record};
 use crate::locks::get_file_lock;
 use crate::retention::{describe_final_ownership, record_final_ownerships};
 use crate::rows::{RowKey, decode_stored, ranges};
@@ -121,8 +121,8 @@ async fn purge_batch(
             // The handles of a predecessor continue in this file.
             if !is_locked || record.predecessors.iter().any(has_lease) {
                 probe!("namespace.purge_deferred");
-                let parent = record.find_last_unlink().map(|tombstone| tombstone.link.location.parent);
-                parents.extend(parent.filter(|&parent| parent != Inode::ROOT).map(|parent| (inode, parent)));
+                let Ok(location) = File { inode, record, is_copy: false }.load_location(store.site, &mut table);
+                parents.extend((location.parent != Inode::ROOT).then_some((inode, location.parent)));
                 continue;
             }
             probe!("namespace.file_purged");

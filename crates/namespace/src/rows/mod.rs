@@ -24,7 +24,7 @@
 //! | `TokenSecret` | `1C` | [`TokenSecret`] | topology |
 //! | `LoggedMoveCount` | `0F` | the number of moves ever logged | every shard |
 //! | `Revival` | `11` inode of a deleted file, and from version 3 its new inode | the new inode, the base version of that, and the timestamp | the home of both |
-//! | `RemoteUnlink` | `12` inode with several tombstones that a merge has deleted | empty | the inode's home |
+//! | `RemoteUnlink` | `12` inode with several tombstones that a merge has deleted | its last [`Location`] at this site; empty if it had no tombstone before that merge | the inode's home |
 //! | `Lineage` | `13` inode | the ancestry of its local versions (see `lineage`) | the inode's home |
 //! | `DirectoryRevival` | `14` deleted directory | the directory that stands for it in revivals, and its own ctime at that time | its home |
 //! | `AccessRace` | `18` inode whose concurrent ownerships differ | [`AccessRace`] | the inode's home |

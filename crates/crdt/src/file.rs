@@ -11,6 +11,7 @@ use pandofs_types::SiteId;
 use serde::{Deserialize, Serialize};
 
 use crate::names::hash_bytes;
+use crate::version_encoding::StoredVersion;
 use crate::{
     AccessRegister, AttributeUpdate, Attributes, Claim, CopySource, FileChange, FileKind, FileTime, Inode, LinkId,
     Location, Overflow, PinTarget, Register, Stamp, Timestamp,
@@ -86,7 +87,17 @@ impl Release {
     }
 }
 
+/// The links that a file had at the site of a write. A record keeps only the last unlink of each site, so all its tombstones
+/// can be those of links that the writer had seen removed.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LiveLinks {
+    pub first_link: Link,
+    /// Includes that of `first_link`. Of a file with many links, it has only the loaded ones.
+    pub link_ids: Vec<LinkId>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(from = "StoredVersion", into = "StoredVersion")]
 pub struct Version {
     /// Identifies the version, also after its conflict copy has become an independent file.
     pub timestamp: Timestamp,
@@ -97,6 +108,8 @@ pub struct Version {
     pub release: Release,
     /// See [`FileRecord::list_observed_unlinks`].
     pub observed_unlinks: Vec<Timestamp>,
+    /// Set if another site could still repeat an unlink that the write had observed.
+    pub live_links: Option<Box<LiveLinks>>,
 }
 
 impl Version {
@@ -104,7 +117,15 @@ impl Version {
     pub const UNLINK_FILTER_MARK: Timestamp = Timestamp { time: 0, origin: SiteId(0), sequence: 0 };
 
     fn new(timestamp: Timestamp, content: Content, mtime: Register<FileTime>) -> Self {
-        Self { timestamp, content, mtime, copy_inode: None, release: Release::None, observed_unlinks: Vec::new() }
+        Self {
+            timestamp,
+            content,
+            mtime,
+            copy_inode: None,
+            release: Release::None,
+            observed_unlinks: Vec::new(),
+            live_links: None,
+        }
     }
 
     pub fn is_released(&self) -> bool {
@@ -230,6 +251,11 @@ impl FileRecord {
                     ..Version::new(timestamp, content.clone(), Register::new(*mtime))
                 });
                 self.attributes.update_ctime(stamp);
+            }
+            FileChange::RecordLiveLinks { version, links } => {
+                if let Some(version) = self.get_version_mut(*version) {
+                    version.live_links = Some(links.clone());
+                }
             }
             FileChange::SetAttributes { update, version } => {
                 self.attributes.apply_update(stamp, update);
@@ -389,6 +415,28 @@ impl FileRecord {
         unobserved.or(unlinks.next_back())
     }
 
+    /// The link that `tombstone` revives: its own, unless the writer of a concurrent head version did not have that link.
+    fn get_revived_link<'a>(&'a self, tombstone: &'a Tombstone) -> &'a Link {
+        // An unlink that has observed the head can be so late that the parents of the writer's links are purged.
+        self.get_head_version()
+            .filter(|head| !head.is_released() && head.is_concurrent_with(tombstone) && !tombstone.is_replacement())
+            .and_then(|head| head.live_links.as_deref())
+            .filter(|live| !live.link_ids.contains(&tombstone.link.link_id))
+            .map_or(&tombstone.link, |live| &live.first_link)
+    }
+
+    /// The `live_links` of a new version. `None` if each removal of another link is older than `stable_horizon`.
+    pub(crate) fn create_live_links(&self, stable_horizon: u64) -> Option<LiveLinks> {
+        let list_link_ids = || self.links.iter().map(|link| link.link_id);
+        self.tombstones.iter().find(|each| {
+            each.is_unlink()
+                && each.removed_at.time >= stable_horizon
+                && list_link_ids().all(|link_id| link_id != each.link.link_id)
+        })?;
+        let first_link = self.links.first().and(self.find_first_link())?.clone();
+        Some(LiveLinks { first_link, link_ids: list_link_ids().collect() })
+    }
+
     /// What a write at `writer` has merged: the `removed_at` of each tombstone, and each rename that a replacement can follow.
     /// A rename counts only if it cannot have raced the head version, whose content the write continues.
     pub fn list_observed_unlinks(&self, writer: SiteId) -> Vec<Timestamp> {
@@ -427,7 +475,7 @@ impl FileRecord {
         links.dedup_by_key(|link| link.link_id);
         for tombstone in self.find_reviving_tombstone().into_iter().chain(self.list_raced_replacements()) {
             probe!("crdt.file_revived");
-            let mut link = tombstone.link.clone();
+            let mut link = self.get_revived_link(tombstone).clone();
             if let Some(backup) = links.first().filter(|_| tombstone.follows_backup()) {
                 link.timestamp.sequence = Timestamp::REPLACEMENT_SEQUENCE;
                 if backup.location.parent != link.location.parent {
@@ -442,7 +490,7 @@ impl FileRecord {
     /// The first of [`Self::list_visible_links`], or else the last link of the deleted file.
     pub fn find_first_link(&self) -> Option<&Link> {
         let link = self.links.iter().rev().min_by_key(|link| link.link_id);
-        link.or_else(|| Some(&self.find_last_unlink()?.link))
+        link.or_else(|| Some(self.get_revived_link(self.find_last_unlink()?)))
     }
 
     pub fn get_link_count(&self) -> usize {

@@ -29,6 +29,7 @@ mod related_entries;
 pub mod testing;
 mod topology;
 mod union;
+mod version_encoding;
 
 pub use access::{AccessRegister, AssignmentId, AssignmentKind, IdChanges, ObservedOwnership, Ownership, UnionAccess};
 pub use attributes::{AttributeUpdate, Attributes, DirectoryAttributes, FileTime, Register, Stamp};
@@ -39,7 +40,7 @@ pub use discarded::DiscardedMove;
 pub use entries::{
     Entry, EntryChange, EntrySource, GroupEntries, assign_names, sort_claim_changes, update_entries, update_group,
 };
-pub use file::{Content, FileRecord, Link, Release, Tombstone, Version};
+pub use file::{Content, FileRecord, Link, LiveLinks, Release, Tombstone, Version};
 pub use identifiers::{Inode, LinkId, Location, Name, Timestamp};
 pub use names::{
     MAX_NAME_LENGTH, NameGroup, format_conflict_name, get_stem, hash_name, is_plain_name, remove_conflict_suffix,

@@ -3,8 +3,8 @@
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    AccessRegister, AttributeUpdate, Attributes, Content, DirectoryChange, FileKind, FileTime, Inode, LinkId, Location,
-    Ownership, Release, Stamp, Timestamp, Tombstone, UnionAccess, Version,
+    AccessRegister, AttributeUpdate, Attributes, Content, DirectoryChange, FileKind, FileTime, Inode, LinkId,
+    LiveLinks, Location, Ownership, Release, Stamp, Timestamp, Tombstone, UnionAccess, Version,
 };
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -104,6 +104,11 @@ pub enum FileChange {
     },
     /// See [`Call::PassOnAccess`](crate::Call::PassOnAccess).
     InheritAccess(AccessRegister),
+    /// Follows the write of `version` in the same transaction.
+    RecordLiveLinks {
+        version: Timestamp,
+        links: Box<LiveLinks>,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -120,6 +120,7 @@ impl<'a> Selection<'a> {
                     head = Some(operation.stamp.timestamp);
                 }
                 FileChange::SetAttributes { update, version } if update.mtime.is_none() || head == Some(*version) => {}
+                FileChange::RecordLiveLinks { version, .. } if head == Some(*version) => {}
                 FileChange::HideBehindPlacement { .. } => {
                     (selection.needs_versions, selection.needs_links) = (true, true)
                 }

@@ -141,7 +141,7 @@ fn resolve_file(inode: Inode, mut changes: Vec<(Timestamp, &FileChange)>) -> Vec
     changes.sort_by_key(|(timestamp, _)| *timestamp);
     let (mut placements, mut versions, mut tombstones) = (BTreeMap::new(), BTreeMap::new(), BTreeMap::new());
     let (mut removed_placements, mut removed_versions, mut released) = (Vec::new(), Vec::new(), Vec::new());
-    let mut hidden = Vec::new();
+    let (mut hidden, mut live_links) = (Vec::new(), BTreeMap::new());
     let is_replacement = |each: &Tombstone| each.link.pinned_at == Some(each.removed_at);
     let is_unlink = |each: &Tombstone| !is_replacement(each) || each.link.timestamp == each.removed_at;
     let create_first_version = |content| AddedVersion { content, copy_inode: None, observed_unlinks: &[] };
@@ -176,6 +176,9 @@ fn resolve_file(inode: Inode, mut changes: Vec<(Timestamp, &FileChange)>) -> Vec
                 if let PinTarget::Copy(source) = target {
                     versions.insert(source.version.timestamp, create_first_version(&source.version.content));
                 }
+            }
+            FileChange::RecordLiveLinks { version, links } => {
+                live_links.insert(*version, links);
             }
             FileChange::SetAttributes { .. } | FileChange::InheritAccess(_) => {}
         }
@@ -214,12 +217,17 @@ fn resolve_file(inode: Inode, mut changes: Vec<(Timestamp, &FileChange)>) -> Vec
         && has_unreleased_version
         && tombstones.values().filter(|each| !is_replacement(each) || replacements.contains(each)).any(has_raced);
     if is_revived {
-        let observed = versions.values().last().unwrap().observed_unlinks;
-        let link = &tombstones
+        let (head, version) = versions.last_key_value().unwrap();
+        let observed = version.observed_unlinks;
+        let last = *tombstones
             .values()
             .max_by_key(|each| (is_unlink(each), !observed.contains(&each.removed_at), each.removed_at))
-            .unwrap()
-            .link;
+            .unwrap();
+        let is_plain_race = !(is_replacement(last) || has_observed(last, head) || is_observed(last, version));
+        let link = match live_links.get(head) {
+            Some(live) if is_plain_race && !live.link_ids.contains(&last.link.link_id) => &live.first_link,
+            _ => &last.link,
+        };
         links.insert(link.link_id, (link.timestamp, &link.location));
     }
     let create_item = |(timestamp, location): (Timestamp, &Location)| {

@@ -21,7 +21,7 @@ pub struct VisibleFile<'a> {
 pub fn resolve_file<'a>(inode: Inode, record: &'a FileRecord, claims: &mut Vec<Claim>) -> Vec<VisibleFile<'a>> {
     let mut links: BTreeMap<LinkId, &Link> = BTreeMap::new();
     let reviving_tombstone = find_reviving_tombstone(record);
-    for link in record.links.iter().chain(reviving_tombstone.map(|tombstone| &tombstone.link)) {
+    for link in record.links.iter().chain(reviving_tombstone.map(|tombstone| get_revived_link(record, tombstone))) {
         let newest = links.entry(link.link_id).or_insert(link);
         if link.timestamp > newest.timestamp {
             *newest = link;
@@ -80,6 +80,19 @@ fn has_raced(version: &Version, tombstone: &Tombstone) -> bool {
         && own_site.all(|observed| *observed < version.timestamp)
         && !version.observed_unlinks.contains(&tombstone.removed_at)
         && (!follows_backup(tombstone) || newest_observed < Some(&renamed_at))
+}
+
+/// The link of `tombstone`, or the first link of a racing writer that did not have it.
+fn get_revived_link<'a>(record: &'a FileRecord, tombstone: &'a Tombstone) -> &'a Link {
+    if let Some(head) = list_distinct_versions(record).first()
+        && let Some(live) = &head.live_links
+        && has_raced(head, tombstone)
+        && !tombstone.is_replacement()
+        && !live.link_ids.contains(&tombstone.link.link_id)
+    {
+        return &live.first_link;
+    }
+    &tombstone.link
 }
 
 /// The newest unlink, if no link is left and some write and some unlink did not see each other.

@@ -6,5 +6,5 @@ Found by a model tester. It is a regression of the fix for `equal_save_forks_lat
   remote bytes after reading back its own, through another descriptor, or by `truncate` of the path. No version keeps them (B27).
 - **Cause.** `reset_keeps_base` ends the flag, and marks the content as unread only for the handles that had set it. Any read under the lock
   ends that mark, and other handles never get it.
-- **Suggested fix.** Keep the flag for the whole mount, and end it only at a rebase onto a version that has none of the kept bytes.
-- **Test.** `tests/cases/equal_save_lets_editor_drop_unread_version.py`, an expected failure. It passed before that fix.
+- **Fix.** That change was undone, because it only avoided a needless conflict copy.
+- **Test.** `tests/cases/equal_save_lets_editor_drop_unread_version.py`.

@@ -11,9 +11,8 @@ Found by a model tester, as a lead.
   (`append_during_truncation_drops_unread_version.py`). Letting others append to the base instead dropped the truncation
   (`append_cancels_editors_truncation.py`). A first commit with equal content collapsed with the kept version, so the
   flag now outlasts it (`unchanged_first_write_drops_unread_version.py`).
-- **A third regression.** Any next save of that mount then left a copy, even after another mount had rewritten the file
-  (`equal_save_forks_later_local_write.py`). The flag belonged to all handles of the mount. An equal commit now ends it, and marks the content as
-  unread again for the handles that had set it, so only their next overwrite keeps the base. The flag stays if a further edit is already running
-  or unsaved. Ending it at a rebase would drop the unread bytes after an append (`append_after_equal_save_keeps_unread_version.py`).
+- **Open.** The next save of that mount then leaves a copy even if another mount has rewritten the file (`equal_save_forks_later_local_write.py`,
+  expected to fail). Ending the flag at a rebase would drop the unread bytes if that mount had only appended. A flag for each handle
+  [dropped them too](bug-equal-save-lets-editor-drop-unread-version.md), and was undone.
 - **Cost.** One byte in each commit call.
 - **Test.** `first_lock_holder_forks_its_site.py`, `the_writers_of_a_site_stay_on_one_version_when_a_lock_holder_keeps_an_unread_one`.

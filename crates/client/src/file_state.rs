@@ -49,7 +49,7 @@ pub(crate) struct FileState {
     committed_number: Cell<u64>,
     /// See [`pandofs_protocol::Commit::stale_count`].
     pub stale_count: Cell<u32>,
-    /// See [`pandofs_protocol::Commit::keeps_base`]. [`Self::reset_keeps_base`] ends it.
+    /// See [`pandofs_protocol::Commit::keeps_base`]. It lasts until a commit has changed the content.
     pub keeps_base: Cell<bool>,
     /// Set while a change of both times waits for the commit of the edits.
     pub pending_atime: Cell<Option<TimeUpdate>>,
@@ -357,11 +357,11 @@ impl FileState {
         self.mark.take().into_iter().for_each(|mark| mark.record_commit(attributes.inode));
         self.set_base(attributes, attributes.version.ok_or(Error::UnexpectedReply)?);
         self.table.observe_version(&attributes);
-        let is_content_equal = manifest.to_bytes() == self.editor.get_base().to_bytes();
+        // Equal versions collapse, and the next write would replace both.
+        self.keeps_base.update(|keeps_base| keeps_base && manifest.to_bytes() == self.editor.get_base().to_bytes());
         self.editor.mark_committed(manifest);
         self.has_edits_in_base.set(false);
         self.committed_number.set(mark.number);
-        self.reset_keeps_base(is_content_equal);
         self.stale_count.set(0);
         self.origins.mark_saved(last_number);
         if !self.is_dirty() {

@@ -51,8 +51,6 @@ pub(crate) struct Writer {
     unread_size: Cell<u64>,
     /// Since the last move to another site's version, the state has had a locked edit or has received a version of this site.
     has_site_update: Cell<bool>,
-    /// Its edit has set [`FileState::keeps_base`], which has ended its [`View::Unread`].
-    has_set_keeps_base: Cell<bool>,
     /// Each running edit at an offset holds a clone.
     view_guard: Rc<()>,
 }
@@ -64,10 +62,6 @@ impl Writer {
 
     fn is_current(&self) -> bool {
         matches!(self.get_view(), View::Current)
-    }
-
-    fn has_running_edit(&self) -> bool {
-        Rc::strong_count(&self.view_guard) > 1
     }
 
     /// False if it has not been used since the move, or has only read under locks. Its next lock can change the base anyway.
@@ -107,30 +101,9 @@ impl FileState {
             .for_each(|each| each.has_site_update.set(has_site_update));
     }
 
-    /// Call after a commit. If `is_content_equal`, its version has collapsed with the kept one, and the next commit replaces both.
-    /// The writers that have not read that content must then keep it again. The edits of other handles need not.
-    pub fn reset_keeps_base(&self, is_content_equal: bool) {
-        if !self.keeps_base.get() {
-            return;
-        }
-        let writers = Vec::from_iter(self.writers.borrow().iter().filter_map(Weak::upgrade));
-        let has_later_edit = self.is_dirty()
-            || Rc::strong_count(&self.running_edits) > 1
-            || writers.iter().any(|writer| writer.has_running_edit());
-        if is_content_equal && has_later_edit {
-            return;
-        }
-        self.keeps_base.set(false);
-        for writer in writers {
-            if writer.has_set_keeps_base.take() && is_content_equal && writer.is_current() {
-                writer.view.replace(View::Unread);
-            }
-        }
-    }
-
     fn is_movable(&self, mover: Mover) -> bool {
         let can_move = |writer: Rc<Writer>| match mover {
-            _ if writer.has_running_edit() => false,
+            _ if Rc::strong_count(&writer.view_guard) > 1 => false,
             Mover::Locker(Some(own)) | Mover::Editor(own) if Rc::ptr_eq(own, &writer) => true,
             _ if writer.is_append_only.get() => true,
             Mover::Reader => false,
@@ -274,10 +247,7 @@ impl File {
         let mut unresolved = state.version_lock.lock().await;
         caller.send_commit(state, &mut unresolved).await?;
         match writer.get_view() {
-            View::Unread if offset < self.get_size() => {
-                state.keeps_base.set(true);
-                writer.has_set_keeps_base.set(true);
-            }
+            View::Unread if offset < self.get_size() => state.keeps_base.set(true),
             View::Current | View::Unread => return Ok(()),
             View::Former(base) => {
                 let (current, Attributes { size, allocated_bytes, mtime, version, .. }) =

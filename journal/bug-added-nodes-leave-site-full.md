@@ -10,6 +10,9 @@ A model tester then showed that such moves never end on disks without any space,
 `full_disks_block_rebuild`). So the shards without space have a limit of their own. A shard with one full disk and a dead node did the same
 (`full_disk_and_dead_node_block_rebuild`), so a silent node counts like a full one for that limit.
 
+**Open.** Two moves without a quorum use up that limit, so a shard with a failing disk and a dead node is not rebuilt. A model tester showed it with
+`stuck_moves_block_rebuild_beside_failing_disk`, where two of four such shards remained.
+
 **Cost.** One election for such a move. Up to four shards move at one time, not two.
 
 **Test.** The cases, `the_move_of_a_shard_with_a_full_and_a_dead_node_leaves_room_for_a_rebuild`, `the_move_of_a_shard_without_space_leaves_room_for_a_rebuild`, `a_leader_is_replaced_only_if_no_other_replica_can_lead` and `a_shard_with_two_full_disks_leaves_one_although_the_loads_are_even`.

@@ -16,3 +16,5 @@ Found by a model tester.
   numbers of 32-bit calls are not recognized.
 - **Test.** `squashed_root_links_only_files_that_it_can_write`, `squashed_root_opens_fifo.py` and `squashed_root_connects_to_socket.py`.
   `squashed_root_passes_directory_access.py` is expected to fail.
+
+A model tester showed the limit for another PID namespace with `squashed_root_outside_pid_namespace`, which is expected to fail.

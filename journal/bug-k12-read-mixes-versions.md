@@ -16,3 +16,4 @@ Listed as a limit of 0.2.0.
   [loses SQLite's commits](page-coherence.md).
 - **Cost.** A refresh waits for running reads, for up to 5 s.
 - **Test.** `read_mixes_versions` and `busy_reader_delays_refresh` in `tests/cases`.
+  A model tester showed two limits with `read_mixes_versions_outside_pid_namespace` and `read_mixes_versions_beside_own_writer`, which are expected to fail.

@@ -16,3 +16,4 @@ Found by a model tester.
 - **Test.** `deleted_file_returns_after_lease.py`, `deleted_file_with_copy_returns.py`, and `a_local_unlink_holds_until_the_purge_log_expires`,
   which also shows the return after 31 days. `deleted_newer_file_with_copy_returns.py`,
   `a_local_unlink_of_a_purged_file_holds_unless_the_writer_belongs_in_a_conflict_copy`.
+  A model tester showed the new file beside a copy with `deleted_file_returns_beside_copy.py`, which is expected to fail.

@@ -19,4 +19,5 @@ A documented limit, first reproduced by a model developer.
   and a repeated `stat` 1.2 ms instead of 3 µs. It was not kept, for that cost and because a paused virtual machine would still use the
   mount's own cache. `--no-cache` covers both.
 - **Test.** `starved_lookup_keeps_old_name.py`, `late_reply_outside_pid_namespace.py` and `threads_of_another_pid_namespace_get_no_timeout`.
-  `stopped_mount_keeps_old_attributes.py` is expected to fail. No case stops a clock.
+  `stopped_mount_keeps_old_attributes.py` is expected to fail. So is `suspended_mount_keeps_old_name.py`, in which a model tester stops both clocks
+  of the mount's process. Stopping only the monotonic one gave no old name.

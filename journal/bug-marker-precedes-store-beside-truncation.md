@@ -13,6 +13,6 @@ Found by a model tester.
   mapping now defers its file, and a read counts as evidence for a truncation too. `tests/cases/truncation_precedes_write_that_it_read.py` shows it.
 - **Open.** A model tester showed that the marker is left out only while the mapped file has no unsaved write-back. Otherwise the commit holds earlier stores of the same process, which can
   follow earlier writes of the marker, so either choice breaks an order. A read that commits an append to the mapped file does the same. An exact fix must write back at each write
-  of a process that has a mapping, and so drop all its pages each time. That was not built. `tests/cases/marker_precedes_store_beside_second_change.py` fails.
+  of a process that has a mapping, and so drop all its pages each time. That was not built. `tests/cases/marker_precedes_store_beside_second_change.py` fails. So does `mapped_marker_precedes_store.py`, where both files are mapped.
 - **Cost.** The changes of a process that has mapped a file wait for a running truncation of it, for up to 60 s.
 - **Test.** `tests/cases/marker_precedes_store_beside_truncation.py`. A first version truncated in a loop and passed without the fix, because the next truncation saved the stores at once.

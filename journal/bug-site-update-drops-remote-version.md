@@ -8,6 +8,6 @@ Found by a model tester, in three forms.
   call made the handle count as one that uses only locks, although its buffer was older.
 - **Fix.** Both are removed: only a read under a lock ends the reliance on an unlocked one. The stores to a mapping follow the same rule.
 - **Cost.** More conflict copies, at most one for each such handle and remote write. Until that read, a locked `read` or `lseek` reads `/proc`.
-- **Limit.** Outside the mount's PID namespace, a locked `lseek` to the end counts as a read of a version that has not moved.
+- **Limit.** Outside the mount's PID namespace, a locked `lseek` to the end counts as a read of a version that has not moved. A model tester showed it with `locked_seek_outside_pid_namespace.py`.
 - **Test.** `own_extension_lets_editor_drop_remote_version.py`, `early_append_lets_editor_drop_remote_version.py`,
   `second_locked_save_drops_remote_version.py`. In `random_edits_keep_unread_version.py`, 60 of 200 files lost the version before, and none of 600 after.

@@ -17,4 +17,4 @@ Found by a model tester.
 - **Test.** `squashed_root_links_only_files_that_it_can_write`, `squashed_root_opens_fifo.py` and `squashed_root_connects_to_socket.py`.
   `squashed_root_passes_directory_access.py` is expected to fail.
 
-A model tester showed the limit for another PID namespace with `squashed_root_outside_pid_namespace`, which is expected to fail.
+A model tester showed two limits with `squashed_root_outside_pid_namespace` and `squashed_root_opens_fifo_through_ring`, which are expected to fail.

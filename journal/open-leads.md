@@ -14,6 +14,9 @@ Model testers noted these from reading the code, or saw them once. Each still ha
 | Retirement | The error for an unsaved truncation may name the wrong file after a name clash. Killing the command repeatedly left `NAME.lost-INODE` files, twice in a large run. It can print "reverted" for a file that a user has just overwritten |
 | Commands | `file_count` of `status` seems to omit conflict copies |
 | Mounts | The walker's `chown` of a set-id file once raised `IN_ATTRIB` for its hidden name in the root |
+| Disks | A failed append does not advance the tail, so one unwritable sector may block all chunk writes of a node until a restart or compaction |
+| Disks | A full node cannot replace a corrupt record, and the scrub tries again only after 6 hours |
+| Moves | A probe may confirm a corrupt replica, so that a drain frees an intact one |
 
 ## Ruled out
 
@@ -26,3 +29,7 @@ Model testers noted these from reading the code, or saw them once. Each still ha
 | An empty prepared transaction stalls path queries | Only read by a model fixer. It stays prepared only while its other shard has no leader, like any `mkdir`, and a path query needs all shards anyway |
 | A union's restriction outlasts a widening `chmod` | A model fixer reproduced it with four sites, but only if one showed the restricted union without having seen the `chmod`, and the restricting member then left. `docs/semantics.md` says so, all sites agreed, and a second `chmod` ended it |
 | On full disks a mapped temporary file loses stores without an error | Two pages read back old bytes after the kernel had dropped them, but `msync`, `fsync` and `close` each gave `ENOSPC`, as documented for a refused write-back. A program that calls none of them is not told |
+| `listxattr` gives `E2BIG` once merged names exceed 64 KiB | It does, as on tmpfs with the same 280 names: that is the kernel's limit. Every value was readable, and the listing worked after 30 removals |
+| Permissions are wrong during faults | 77,000 calls of a second user on three mounts of one site each followed a `chmod` or `chgrp`, during 28 kills and pauses of nodes and pauses of mounts. All matched the modes |
+| The loss of a site loses a user's files if survivors restart too | In three runs, 48 files were changed in eight ways on a slow link, beside a dead node. A whole surviving site then restarted before the retirement. Each file had a saved version, its owner and its mode, and each reverted one was reported |
+| Read errors of tables give wrong answers | A third of one node's reads of metadata, or of chunks and their index, gave `EIO`. All 9,000 files were right, also after a restart, and `fsck` passed |

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Four edits of a file with mode 6777, each followed by `fstat`. Control: tmpfs, where user 65534 stands for squashed root.
+"""Five edits of a file with mode 6777, each followed by `fstat`. Control: tmpfs, where user 65534 stands for squashed root.
 Right outcome: `fallocate` within the size, a write by squashed root, and a write after another mount's `chmod` clear the set-id
 bits at once. A store to a mapping keeps them."""
 
@@ -32,6 +32,7 @@ def check_modes(work_directory: Path) -> Result:
         ("squashed-write", squashed, 65534 if IS_CONTROL else 0, write_byte, 0o777),
         ("late-chmod", first, 1002, write_byte, 0o777),
         ("store", first, 1002, store_byte, 0o6777),
+        ("squashed-store", squashed, 1002, store_byte, 0o6777),
     ]:
         (second / name).write_text("old")
         os.chown(second / name, 1001, 50)

@@ -18,6 +18,7 @@ use crate::file_table::Epoch;
 use crate::mapping_claim::HeldClaim;
 use crate::page_cache::{PageCache, WHOLE_FILE};
 use crate::remote_versions::{Mover, Writer};
+use crate::set_id_bits::EditSource;
 use crate::{
     AccessMask, Attributes, ChunkError, Client, Credentials, Error, FileKind, FileTime, Inode, NamespaceError,
 };
@@ -320,6 +321,7 @@ impl File {
 
     async fn follow_attributes_as(&self, caller: &Client, current: Attributes) -> Result<Attributes, Error> {
         let state = &self.state;
+        let current = Attributes { mode: self.get_mode_after_commit(&current), ..current };
         let is_outdated = current.version != Some(state.get_base_version());
         let may_be_revived = state.may_be_revived.get() || current.link_count == 0 && !state.is_unlinked.get();
         if (is_outdated || may_be_revived) && state.check_not_fenced().is_ok() {
@@ -531,6 +533,14 @@ impl File {
 
     /// `edit` must not suspend after it has changed the content.
     pub(crate) async fn apply_edit(&self, edit: impl AsyncFnOnce() -> Result<(), Error>) -> Result<(), Error> {
+        self.apply_edit_from(EditSource::Call, edit).await
+    }
+
+    pub(crate) async fn apply_edit_from(
+        &self,
+        source: EditSource,
+        edit: impl AsyncFnOnce() -> Result<(), Error>,
+    ) -> Result<(), Error> {
         if !self.is_writable() {
             return Err(Error::WrongAccessMode);
         }
@@ -548,9 +558,10 @@ impl File {
                 caller.commit_edits(state, Trigger::Edit).await?;
             }
             edit().await?;
-            self.record_edit(&caller);
+            self.record_edit(&caller, source);
             // The commit clears the set-id bits, which must not outlast the write. An unfinished append has cleared them.
-            if self.may_clear_set_id_bits() && !state.appends.is_unfinished(caller.thread) {
+            if source == EditSource::Call && self.may_clear_set_id_bits() && !state.appends.is_unfinished(caller.thread)
+            {
                 caller.commit_edits(state, Trigger::Edit).await?;
                 if state.is_unlinked.get() {
                     Box::pin(self.clear_set_id_bits(&caller)).await?;
@@ -572,8 +583,8 @@ impl File {
         Ok(())
     }
 
-    fn record_edit(&self, caller: &Client) {
-        self.record_editing_user();
+    fn record_edit(&self, caller: &Client, source: EditSource) {
+        self.record_editing_user(source);
         self.record_access(true);
         caller.record_thread(caller.thread);
         // A write-back has no thread.

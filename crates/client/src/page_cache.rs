@@ -17,6 +17,7 @@ use tokio::sync::Mutex;
 
 use crate::file_state::FileState;
 use crate::page_reads::PageReads;
+use crate::set_id_bits::EditSource;
 use crate::{Attributes, ChunkError, Client, Error, File, FileTime, Inode};
 
 pub(crate) const WHOLE_FILE: Range<u64> = 0..u64::MAX;
@@ -178,7 +179,7 @@ impl File {
         };
         let result = async {
             self.keep_mapped_version().await?;
-            self.apply_edit(write_pages).await
+            self.apply_edit_from(EditSource::WriteBack, write_pages).await
         };
         let result = result.await;
         result

@@ -2,7 +2,14 @@
 
 use pandofs_protocol::mode_bits::{SET_GID, SET_UID};
 
-use crate::{AttributeChanges, Capabilities, Capability, Client, Credentials, Error, File, NamespaceError};
+use crate::{AttributeChanges, Attributes, Capabilities, Capability, Client, Credentials, Error, File, NamespaceError};
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum EditSource {
+    Call,
+    /// The stores to a mapping, which keep the set-id bits.
+    WriteBack,
+}
 
 impl File {
     /// Makes the edits from now on those of `user`, who need not have opened the handle.
@@ -24,10 +31,29 @@ impl File {
     }
 
     /// Call before the state records the edit. The commit must clear the bits if any of its writers may not keep them.
-    pub(crate) fn record_editing_user(&self) {
-        let (user, mut writer) = (self.editing_user.borrow(), self.state.writer.borrow_mut());
+    pub(crate) fn record_editing_user(&self, source: EditSource) {
+        let (mut user, mut writer) = (self.editing_user.borrow().clone(), self.state.writer.borrow_mut());
+        // A commit keeps the bits only by `CAP_FSETID`.
+        if source == EditSource::WriteBack && !keeps_set_id_bits(&user) {
+            let capabilities =
+                user.capabilities.get_or_insert_with(|| Box::new(Capabilities { bits: 0, mapped_ids: None }));
+            if capabilities.mapped_ids.is_none() {
+                capabilities.bits |= Capability::Fsetid.to_bit();
+            }
+        }
         if !self.state.is_dirty() || !keeps_set_id_bits(&user) || keeps_set_id_bits(&writer) {
-            writer.clone_from(&user);
+            *writer = user;
+        }
+    }
+
+    /// `current.mode` without the set-id bits that the commit of the unsaved edits will clear. An edit has left them only
+    /// if another client has set them.
+    pub(crate) fn get_mode_after_commit(&self, current: &Attributes) -> u16 {
+        let writer = self.state.writer.borrow();
+        if self.state.is_savable() && self.is_linked() && !keeps_set_id_bits(&writer) {
+            writer.clear_set_id_bits(current.get_ownership()) as u16
+        } else {
+            current.mode
         }
     }
 

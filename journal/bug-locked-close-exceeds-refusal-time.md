@@ -8,11 +8,10 @@ when it starts. P1 promises 15 s. Without a lock it takes at most 12 s.
 **Cause.** `flush_file` first waits for `release_owner`, for `CALL_TIMEOUT`. That timeout does not pass through the outage detector, so it starts no
 refusal period. `flush_file` then calls `sync`, which waits for up to `CALL_TIMEOUT` again. By the code, `File::close` does the same.
 
-**Fix.** If the release takes more than 500 ms, `flush_file` starts the `sync` beside it, so the timeouts overlap. The release itself is unchanged: it
+**Fix.** If the release takes more than 500 ms, `flush_file` and the library's `File::close` start the `sync` beside it, so the timeouts overlap. The release itself is unchanged: it
 saves or fences the edits first. Skipping the `sync` instead would abandon the edits of a commit that is only slow.
 
 **Cost.** One timer for each `close` that waits for a release.
 
-**Open.** The library's `File::close` still runs the two in sequence. That was not measured.
-
 **Test.** The case `locked_close_exceeds_refusal_time`: `close` fails after 12.0 s instead of 24.0 s.
+For the library, `close_of_a_locked_file_is_refused_in_time`.

@@ -481,8 +481,8 @@ impl File {
     /// Saves the edits, if the handle is writable, and releases its locks. After an error their outcome is unknown: they are
     /// discarded unless another handle of this client is open for writing.
     pub async fn close(mut self) -> Result<(), Error> {
-        let released = self.release_locks().await;
-        let saved = if self.is_writable() { self.sync().await } else { Ok(()) };
+        let sync = async { if self.is_writable() { self.sync().await } else { Ok(()) } };
+        let (released, saved) = Box::pin(self.run_release(self.release_locks(), sync)).await;
         self.is_closed = true;
         if saved.is_err() {
             self.client.start_discard(&self.state);

@@ -54,6 +54,23 @@ fn stop_first_shard(cluster: &SimulatedCluster, directories: &[Inode]) -> (Inode
 }
 
 #[test]
+fn close_of_a_locked_file_is_refused_in_time() {
+    for (seed, inject_fault) in select_seeds(0..9).zip(FAULTS.into_iter().cycle()) {
+        Simulation::run(seed, async |simulation| {
+            let (cluster, client, _) = start_site(simulation, 3).await;
+            let file = client.create_and_open(Inode::ROOT, b"file", 0o644, OpenOptions::WRITE).await.unwrap();
+            file.try_lock(crate::revival::LOCK).await.unwrap();
+            file.write_at(0, b"new").await.unwrap();
+            [1, 2].into_iter().for_each(|index| inject_fault(&cluster, NodeId { site: AUSTIN, index }));
+            let start = simulation.get_time();
+            file.close().await.unwrap_err();
+            let elapsed = simulation.get_time() - start;
+            assert!(elapsed <= REFUSAL_TIMEOUT, "close failed after {elapsed:?}");
+        });
+    }
+}
+
+#[test]
 fn any_number_of_queued_calls_is_refused_in_time() {
     for (seed, inject_fault) in select_seeds(0..9).zip(FAULTS.into_iter().cycle()) {
         for starts_with_data in [false, true] {

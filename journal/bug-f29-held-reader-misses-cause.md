@@ -11,3 +11,8 @@ Found by a model tester.
   in an outage, and the kernel drops a file's pages after each write to it.
 - **Test.** `tests/cases/held_reader_misses_cause.py`. `mapping_misses_cause.py` shows the open part, and fails.
   `copy_file_range` within a mount [asks too](bug-copy-gets-zeros-after-truncation.md), unless it starts at or past the size that the kernel has.
+- **Attempts.** A model fixer built two on Linux 7.3, and kept neither.
+  - Each lookup refreshed the readable files that its thread had opened. The case passed. The mapping stayed old if the marker was read through an open descriptor.
+    A `stat` of an unrelated file took 15.0 s instead of under 10 ms while a stopped mount had claimed one of those files.
+  - Read-only handles got `FOPEN_DIRECT_IO`, with `FUSE_DIRECT_IO_ALLOW_MMAP`. The mapping, `sendfile` and `splice` still gave the old bytes in the case,
+    and now `copy_file_range` did too.

@@ -17,6 +17,11 @@ topology replica still adopts such a copy before it founds a site.
 stops until their nodes restart (`peers_keep_later_map_of_restored_site`, expected to fail). A rolling restart resumed it, and nothing was lost. Accepting an older map
 when no known node answers was rejected: the same rule would accept the map of removed founders.
 
+A model fixer then built a stricter rule. A node of another site went back to an older map if all three topology replicas of that served it, and no member served a newer one.
+It kept serving the later map, which stops emptied founders. In six runs of the case, `sync` always succeeded, but in one the restored site's new mount then gave `EIO`. The
+likely cause, which was not confirmed, is that a mount still adopts the later map from another site. The rule also cannot apply after `node remove`, because removed nodes are
+not asked. The restart would still be needed, so the change was not kept.
+
 A model tester showed that an added node which keeps its disk passes the later map on too (`restored_site_adopts_map_of_added_node`, expected to fail). No fix was
 built: the restored nodes then have the disks and answers of nodes that were replaced while they were down, which must adopt that map.
 

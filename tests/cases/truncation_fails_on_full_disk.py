@@ -5,6 +5,7 @@ Right outcome: the truncation succeeds, and the second mount shows an empty log.
 
 import contextlib
 import os
+import shutil
 import time
 from multiprocessing.synchronize import Event
 from pathlib import Path
@@ -25,17 +26,21 @@ def fill_disks(path: Path, is_full: Event) -> None:
 
 
 def check_truncation(work_directory: Path) -> Result:
-    (work_directory / "cluster").mkdir()
-    run_command("mount", "-t", "tmpfs", "-o", "size=900m", "tmpfs", work_directory / "cluster")
+    (work_directory / "disk").mkdir()
+    run_command("mount", "-t", "tmpfs", "-o", "size=900m", "tmpfs", work_directory / "disk")
     cluster = Cluster(work_directory, "--sites 1 --shards 2 --mounts 2")
+    # Only the chunks are on that disk, because the nodes refuse a truncation once they have noticed a full metadata disk.
+    cluster.run_dev("down")
+    for index in range(3):
+        directory = cluster.directory / "data" / f"austin-{index}" / "chunks"
+        directory.symlink_to(shutil.move(directory, work_directory / "disk" / f"austin-{index}"))
+    cluster.run_dev("up")
     path, other_path = (cluster.get_mount("austin", index) / "log" for index in range(2))
     is_full = PROCESS_CONTEXT.Event()
     PROCESS_CONTEXT.Process(target=fill_disks, args=(path, is_full)).start()
     assert is_full.wait(120)
     # This takes more space than the collection of the refused writes frees, and less than the reserve.
-    (work_directory / "cluster" / "filler").write_bytes(bytes(20 * MIB))
-    # Exceeds the interval at which the nodes query their disks.
-    time.sleep(3)
+    (work_directory / "disk" / "filler").write_bytes(bytes(20 * MIB))
     for _ in range(ATTEMPT_COUNT):
         truncation = run_command("sh", "-c", ': > "$0"', path, check=False)
         if truncation.returncode == 0:

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Another program takes the disks of a site below their reserve. Once `status` reports that, a user empties a closed log
 of 40 MiB to free space, as `: > log` and logrotate do. Control: the user removes the log.
-Right outcome: the call succeeds, as in truncation_fails_on_full_disk.py, where a writer keeps the log open."""
+Right outcome: the call succeeds, as in truncation_fails_on_full_disk.py, where only the disk of the chunks is full."""
 
 import os
 import shutil

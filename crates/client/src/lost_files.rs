@@ -217,13 +217,8 @@ impl Client {
         if current.link_count == 1 && self.has_transferred_links(file).await? {
             return self.finish_replacement(file, is_open).await.map(|_| None);
         }
-        if let Some(complete) = &fallback.content
-            && self.finish_deleted_replacement(file, &current, &complete.version, is_open).await?
-        {
-            return Ok(None);
-        }
         let (mut content, mut alternative_paths) = (NewContent::EMPTY, Vec::new());
-        let mut names = file.list_recovered_names();
+        let mut names = list_serial_names(&file.name, format!(".recovered-{inode}"));
         for alternative in &fallback.alternatives {
             let ownership = restrict_access(&current, alternative);
             let (_, name) = self.save_copy(file.parent, &mut names, &alternative.version, ownership).await?;

@@ -11,8 +11,8 @@ use pandofs_protocol::{Call, CommitOutcome, DisplacedVersion, Location, NewConte
 use crate::displacements::ignore_inaccessible;
 use crate::error::expect_reply;
 use crate::incomplete_files::{IncompleteFile, join_path};
-use crate::lost_files::{LostFile, append_suffix, list_serial_names};
-use crate::{AccessMask, AttributeChanges, Attributes, Client, Error, FileKind, Inode, NamespaceError};
+use crate::lost_files::{LostFile, append_suffix};
+use crate::{AttributeChanges, Attributes, Client, Error, FileKind, Inode, NamespaceError};
 
 const LEASE_POLL_INTERVAL: Duration = Duration::from_millis(500);
 /// How long a call that has resolved a name before its transfer is expected to take.
@@ -70,11 +70,6 @@ impl IncompleteFile {
         self.list_locations().iter().all(|link| *link == lost)
     }
 
-    /// The names for copies that stay.
-    pub(crate) fn list_recovered_names(&self) -> impl Iterator<Item = Vec<u8>> {
-        list_serial_names(&self.name, format!(".recovered-{}", self.inode))
-    }
-
     /// The temporary names for replacements.
     fn list_replacement_names(&self) -> impl Iterator<Item = Vec<u8>> {
         (1u32..).map(|serial| self.derive_name(&format!("restored-{serial}")))
@@ -105,10 +100,6 @@ impl Client {
         version: &DisplacedVersion,
         ownership: AttributeChanges,
     ) -> Result<(Inode, Vec<u8>), Error> {
-        if file.has_only_lost_link() {
-            // This copy gets no other name, so a later run must not take it for a temporary one.
-            return self.save_copy(file.parent, file.list_recovered_names(), version, ownership).await;
-        }
         self.save_copy(file.get_lost_link().parent, file.list_replacement_names(), version, ownership).await
     }
 
@@ -199,34 +190,6 @@ impl Client {
     /// Whether an interrupted run has replaced `file`, which has one link.
     pub(crate) async fn has_transferred_links(&self, file: &IncompleteFile) -> Result<bool, Error> {
         Ok(file.name == file.get_lost_link().name && !self.list_linked_replacements(file).await?.is_empty())
-    }
-
-    /// Ends an interrupted transfer if a user has since removed all names that it gave to the copy of `version`. `current` has
-    /// the attributes of `file`. Returns whether there was such a transfer.
-    pub(crate) async fn finish_deleted_replacement(
-        &self,
-        file: &IncompleteFile,
-        current: &Attributes,
-        version: &DisplacedVersion,
-        is_open: bool,
-    ) -> Result<bool, Error> {
-        if current.link_count != 1 || !file.has_only_lost_link() {
-            return Ok(false);
-        }
-        for name in file.list_replacement_names() {
-            let Some(entry) = ignore_inaccessible(self.lookup(file.parent, &name).await)? else { break };
-            if entry.kind != FileKind::Regular {
-                continue;
-            }
-            let copy = self.fetch_file(entry.inode, AccessMask::READ, false).await?;
-            // With an earlier ctime, the user has removed a name of `file` instead, and may rely on the copy.
-            let was_unlinked = copy.attributes.link_count == 1 && copy.attributes.ctime > current.ctime;
-            if was_unlinked && copy.content.manifest == version.manifest {
-                self.finish_replacement(file, is_open).await?;
-                return self.remove_unchanged_file(file.parent, &name, copy.attributes.into()).await.map(|()| true);
-            }
-        }
-        Ok(false)
     }
 
     pub(crate) async fn get_lost_path(&self, file: &IncompleteFile) -> Result<Bytes, Error> {

@@ -73,8 +73,7 @@ impl AttachmentData for FileData {
                 ReplacementKind::Discard { path_id: id, name_id: None, has_remote_path: false }
             }
             Change::File(FileChange::Write { .. }) => ReplacementKind::Edit,
-            Change::File(FileChange::Unlink { release: Release::None, .. }) => ReplacementKind::Move,
-            Change::File(FileChange::Link { observed, .. }) if !observed.is_empty() => ReplacementKind::Move,
+            Change::File(FileChange::Unlink { release: Release::None, .. }) => return None,
             // In a rename, the link of the other file touches the directory.
             Change::File(FileChange::Unlink { .. }) if operation.list_touched_parents().next().is_none() => {
                 ReplacementKind::Rename

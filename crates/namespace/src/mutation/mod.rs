@@ -163,23 +163,14 @@ impl NamespaceService {
     }
 }
 
-/// Whether `call` is served while its shard has no quorum of disks above their reserve.
-fn can_use_reserve(call: &Call) -> bool {
-    match call {
-        Call::Unlink { .. } | Call::UnlinkUnchanged { .. } | Call::RemoveDirectory { .. } => true,
-        // A release of locks must succeed, and readers need locks too.
-        Call::SetLocks(_) => true,
-        // A truncation to zero, and each call on its mark, has an empty manifest.
-        Call::Commit(commit) => commit.content.manifest.is_empty(),
-        Call::CommitGroup(commits) => commits.iter().all(|(_, commit)| commit.content.manifest.is_empty()),
-        _ => false,
-    }
-}
-
 impl Mutation<'_, '_> {
     fn run_call(&mut self, call: &Call) -> CallResult<Reply> {
         self.check_route(call)?;
-        if !can_use_reserve(call) && self.service.store.shards.is_out_of_space(self.shard) {
+        let is_deletion =
+            matches!(call, Call::Unlink { .. } | Call::UnlinkUnchanged { .. } | Call::RemoveDirectory { .. });
+        // A release of locks must succeed, and readers need locks too.
+        let is_exempt = is_deletion || matches!(call, Call::SetLocks(_));
+        if !is_exempt && self.service.store.shards.is_out_of_space(self.shard) {
             return Err(Error::MetadataDiskFull.into());
         }
         let locate = |parent: &Inode, name: &Bytes| Location::new(*parent, name.clone());

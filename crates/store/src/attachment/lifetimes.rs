@@ -3,8 +3,7 @@
 //! It ends when an edit or a rename replaces the version. A deletion or truncation can instead be the first step of a rewrite,
 //! and neither the absent file nor a fragment is a substitute. Such a version is *discarded*, and its lifetime ends only:
 //!
-//! - at the next version of its path that is final, because it was discarded too. If it has had another path, only a version
-//!   that was written after its deletion counts, because unrelated files can be deleted through one name;
+//! - at the next version of its path that is final, because it was discarded too;
 //! - or when it *expires*, [`crate::StoreOptions::retention_time`] later. It is still fetched if a rewrite has started.
 //!
 //! A file with the same name in another directory, a *namesake*, can be a rewrite too, because that directory can have replaced the former
@@ -39,8 +38,6 @@ pub(super) struct Lifetime {
     pub has_remote_path: bool,
     /// The start of the first namesake that was written after its deletion and is deleted too.
     pub namesake_start: Option<u64>,
-    /// Whether a version that was written before its deletion was deleted at its path too. It then ends at `namesake_start`.
-    pub has_concurrent_successor: bool,
 }
 
 /// The deleted versions of one name that have no `namesake_start`.
@@ -60,8 +57,6 @@ struct SubjectHistory {
     byte_count: u64,
     /// The last replacement that was no edit.
     removed_at: u64,
-    /// Whether it has left a path while a version was pending.
-    has_moved: bool,
 }
 
 /// A version, by its subject and timestamp.
@@ -150,10 +145,6 @@ impl Lifetimes {
             self.add_rewrite(id);
         }
         let Some(history) = self.subjects.get_mut(&id) else { return };
-        if kind == ReplacementKind::Move {
-            history.has_moved = true;
-            return;
-        }
         if byte_count < std::mem::replace(&mut history.byte_count, byte_count) && kind == ReplacementKind::Edit {
             kind = ReplacementKind::Discard { path_id: id, name_id: None, has_remote_path: false };
         }
@@ -177,23 +168,7 @@ impl Lifetimes {
         }
         self.expiry_queue.push_back((timestamp, path_id, (id, start)));
         if let Some(predecessor) = self.discarded.insert(path_id, (id, start)) {
-            self.add_final_successor(predecessor, start);
-        }
-    }
-
-    /// The version with `successor_start` was discarded at the same path as `version`.
-    fn add_final_successor(&mut self, version @ (id, _): VersionKey, successor_start: u64) {
-        let has_moved = self.subjects.get(&id).is_some_and(|history| history.has_moved);
-        match self.find_lifetime_mut(version) {
-            Some(lifetime)
-                if has_moved && lifetime.name_id.is_some() && lifetime.replaced_at > Some(successor_start) =>
-            {
-                lifetime.has_concurrent_successor = true;
-                if let Some(end) = lifetime.namesake_start {
-                    self.end_lifetime(version, end, false);
-                }
-            }
-            _ => self.end_lifetime(version, successor_start, false),
+            self.end_lifetime(predecessor, start, false);
         }
     }
 
@@ -204,9 +179,6 @@ impl Lifetimes {
         for (_, predecessor) in predecessors {
             if let Some(lifetime) = self.find_lifetime_mut(predecessor) {
                 lifetime.namesake_start = Some(start);
-                if lifetime.has_concurrent_successor && lifetime.end.is_none() {
-                    self.end_lifetime(predecessor, start, false);
-                }
             }
         }
     }
@@ -219,8 +191,6 @@ impl Lifetimes {
             self.expiry_queue.pop_front();
             if self.discarded.get(&path_id) == Some(&version) {
                 self.discarded.remove(&path_id);
-            }
-            if self.find_lifetime(version).is_some_and(|each| each.replaced_at.is_some() && each.end.is_none()) {
                 self.end_lifetime(version, end, true);
             }
         }
@@ -292,21 +262,5 @@ mod tests {
         assert_eq!(list_ends(&lifetimes, &versions), [Some(30), None, None]);
         lifetimes.expire_versions(21, 99);
         assert_eq!(list_ends(&lifetimes, &versions), [Some(30), Some(99), None]);
-    }
-
-    #[test]
-    fn a_moved_version_lasts_until_a_successor_that_was_written_after_its_deletion() {
-        let (mut lifetimes, versions) = (Lifetimes::default(), [(1, 10), (2, 15), (3, 25)]);
-        for (version @ (id, _), deleted_at) in versions.into_iter().zip([20, 30, 40]) {
-            lifetimes.add_version(version, 100);
-            lifetimes.add_replacement(id, deleted_at - 1, ReplacementKind::Move, 0);
-            lifetimes.add_replacement(
-                id,
-                deleted_at,
-                ReplacementKind::Discard { path_id: 7, name_id: Some(8), has_remote_path: false },
-                0,
-            );
-        }
-        assert_eq!(list_ends(&lifetimes, &versions), [Some(25), None, None]);
     }
 }

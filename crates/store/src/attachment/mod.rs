@@ -78,8 +78,6 @@ pub enum ReplacementKind {
     Edit,
     /// By the version of another subject.
     Rename,
-    /// The version stays, but leaves one of its paths, which can then be rewritten.
-    Move,
     /// By nothing, or by what can be a fragment. Successive versions of one path have the same `path_id`, unless a directory
     /// of it was replaced. If they were deleted, they then still have the same `name_id`, as unrelated ones can.
     /// With `has_remote_path`, the directory belongs to another shard than the subject, and so can a rewrite.
@@ -124,7 +122,7 @@ pub trait AttachmentData {
         None
     }
 
-    /// The id of the subject whose version an operation overwrites, moves or deletes, if it passes `is_relevant`. It runs for every
+    /// The id of the subject whose version an operation overwrites or deletes, if it passes `is_relevant`. It runs for every
     /// operation while any attachment is pending.
     fn identify_replacement(
         &self,

@@ -20,6 +20,8 @@ const BYTES_PER_SECOND: u64 = 128 << 20;
 /// Lets a sweep finish before its first segments are copied.
 const START_DELAY: Duration = Duration::from_secs(1);
 const RETRY_DELAY: Duration = Duration::from_secs(10);
+const REPAIR_TIMEOUT: Duration = Duration::from_secs(10);
+const REPAIR_POLL_INTERVAL: Duration = Duration::from_millis(100);
 
 pub async fn run_compaction(store: Rc<Store>, repair: Rc<Repair>) {
     loop {
@@ -36,7 +38,8 @@ pub async fn run_compaction(store: Rc<Store>, repair: Rc<Repair>) {
 
 /// Starts with the segments that need the least free space.
 async fn compact_segments(store: &Store, repair: &Rc<Repair>) -> io::Result<()> {
-    let divisor = if store.is_full() { FULL_DISK_DEAD_DIVISOR } else { DEAD_DIVISOR };
+    let is_full = store.is_full();
+    let divisor = if is_full { FULL_DISK_DEAD_DIVISOR } else { DEAD_DIVISOR };
     let is_due = |usage: &SegmentUsage| (usage.written_bytes - usage.live_bytes) * divisor >= usage.written_bytes;
     let mut segments = store.index.list_segments();
     segments.retain(|(_, usage)| is_due(usage));
@@ -45,12 +48,23 @@ async fn compact_segments(store: &Store, repair: &Rc<Repair>) -> io::Result<()> 
         store.seal_segment(last).await;
     }
     for (segment, _) in segments {
-        let mut positions = Position { segment, offset: 0 }..Position { segment: segment + 1, offset: 0 };
+        let all_positions = Position { segment, offset: 0 }..Position { segment: segment + 1, offset: 0 };
+        let (mut positions, mut has_copies) = (all_positions.clone(), false);
         while let Some(batch) = store.read_batch(&mut positions).await {
             // The repair frees the corrupt record, which starts another compaction.
             batch.corrupt_chunks.iter().for_each(|chunk| repair.request_local_repair(*chunk));
+            has_copies |= !batch.records.is_empty();
             store.move_records(batch.records).await?;
             store.limit_rate(batch.byte_count, BYTES_PER_SECOND).await;
+        }
+        // The copies use the reserve until the segment is removed.
+        let deadline = store.runtime.get_monotonic_time() + REPAIR_TIMEOUT;
+        while is_full
+            && has_copies
+            && store.runtime.get_monotonic_time() < deadline
+            && !store.index.list_records(all_positions.clone()).is_empty()
+        {
+            store.runtime.sleep(REPAIR_POLL_INTERVAL).await;
         }
         store.remove_segment_if_dead(segment).await?;
     }

@@ -150,7 +150,14 @@ impl Store {
 
     async fn replace_if_corrupt(self: Rc<Self>, record: Record) -> WriteResult {
         if self.read_from_disk(record.chunk, record.chunk.get_full_range()).await.is_none() {
-            return self.queue.add_to_group(record, true).join().await;
+            let result = self.queue.add_to_group(record.clone(), true).join().await;
+            let Some(row) = self.index.find_record(&record.chunk).filter(|_| result == Err(ChunkError::NoSpace)) else {
+                return result;
+            };
+            // The corrupt record keeps its segment from being removed, so it can use the reserve like a compaction.
+            self.move_records(vec![(record, row.position)]).await.map_err(|_| ChunkError::NoSpace)?;
+            self.compaction_requested.notify_one();
+            return Ok(());
         }
         // A cached read says nothing about an append that is in progress.
         if !self.is_appending() {

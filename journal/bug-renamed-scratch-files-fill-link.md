@@ -1,4 +1,4 @@
-# The lag keeps growing beside files that are deleted through one name (open)
+# The lag keeps growing beside files that are deleted through one name
 
 Found by a model tester. It is a regression of the fix for `lag_omits_file_deleted_through_shared_name`.
 
@@ -8,6 +8,6 @@ after each batch. With three rotated checkpoints of 16 MiB, one every 12 s, it r
 **Cause.** `add_final_successor` leaves the version without an end, and the next rename has set `is_rewritten`. Unless a namesake that was written after the deletion is deleted
 within 30 s, the version expires and is always fetched. A later namesake does not end it, because `add_deletion` requires `end.is_none()`.
 
-**Suggested fix.** Let `add_deletion` also end an expired lifetime with `has_concurrent_successor`. This was not tried.
+**Fix.** That fix was undone. Letting `add_deletion` also end an expired lifetime was not tried.
 
 **Test.** The case `renamed_scratch_files_fill_link`.

@@ -58,10 +58,13 @@ fn close_of_a_locked_file_is_refused_in_time() {
     for (seed, inject_fault) in select_seeds(0..9).zip(FAULTS.into_iter().cycle()) {
         Simulation::run(seed, async |simulation| {
             let (cluster, client, _) = start_site(simulation, 3).await;
-            let file = client.create_and_open(Inode::ROOT, b"file", 0o644, OpenOptions::WRITE).await.unwrap();
+            let mut file = client.create_and_open(Inode::ROOT, b"file", 0o644, OpenOptions::READ_WRITE).await.unwrap();
+            file.claim_mapping().await.unwrap();
             file.try_lock(crate::revival::LOCK).await.unwrap();
             file.write_at(0, b"new").await.unwrap();
             [1, 2].into_iter().for_each(|index| inject_fault(&cluster, NodeId { site: AUSTIN, index }));
+            // The timeouts add up only if a background call has started to wait before `close`.
+            simulation.sleep((seed % 9) as u32 * SECOND).await;
             let start = simulation.get_time();
             file.close().await.unwrap_err();
             let elapsed = simulation.get_time() - start;

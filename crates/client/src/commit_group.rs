@@ -194,33 +194,6 @@ impl Client {
         output
     }
 
-    /// A node would refuse a commit whose base this site has replaced, but the flush before it needs the data of that base,
-    /// which may never arrive. So a stalled file is rebased first.
-    async fn rebase_stalled_file(&self, state: &Rc<FileState>) {
-        let needs_rebase = || {
-            state.origins.is_stalled.get()
-                && state.is_savable()
-                && state.get_base_version().origin != self.get_site()
-                && state.editor.may_lack_chunks()
-                && !state.editor.is_base_cleared()
-                && !state.has_edits_in_base.get()
-        };
-        if !needs_rebase() {
-            return;
-        }
-        let unresolved = state.version_lock.lock().await;
-        let rebase_edits = async {
-            match self.fetch_successor(state, false).await? {
-                Some(file) if needs_rebase() => self.rebase_state(state, file.attributes, file.content).await,
-                _ => Ok(()),
-            }
-        };
-        if unresolved.is_none() {
-            // After an error or a timeout the base is unchanged, and the flush reports the missing data.
-            let _ = self.get_runtime().run_with_timeout(STALL_TIME, Box::pin(rebase_edits)).await;
-        }
-    }
-
     async fn commit_group(
         &self,
         barrier: Barrier<'_>,
@@ -229,7 +202,6 @@ impl Client {
         may_wait: bool,
         write_backs: &mut WriteBacks,
     ) -> Result<Attempt, Error> {
-        join_all(group.iter().map(|state| self.rebase_stalled_file(state))).await;
         // No other file stays locked while one waits for another site.
         for state in group.iter().filter(|state| group.len() > 1 && state.origins.is_stalled.get()) {
             let mut unresolved = state.version_lock.lock().await;

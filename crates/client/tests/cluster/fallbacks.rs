@@ -296,7 +296,6 @@ fn recovery_names_a_lost_file_whose_truncation_is_not_saved() {
         let cluster = &fixture.cluster;
         run_script(&fixture, &writer, "", "write table; write output").await;
         cluster.wait_for_replication().await;
-        let complete_content = reader.read_file(b"table").await.unwrap();
         cluster.simulation.drop_wan_file_data();
         run_script(&fixture, &writer, "", "write table; write output; sleep 3").await;
         cluster.layout.list_nodes(MUNICH).for_each(|node| cluster.kill_node(node));
@@ -306,15 +305,8 @@ fn recovery_names_a_lost_file_whose_truncation_is_not_saved() {
         output.set_size(0).await.unwrap();
         let retirements = retire_sites(&cluster.administrator, &[MUNICH], TIMEOUT).await.unwrap();
         let report = |file: LostFile| assert_eq!(file.path, "table");
-        let result = recover_lost_files(&cluster.administrator, &retirements, Duration::ZERO, report).await;
+        let result = recover_lost_files(&cluster.administrator, &retirements, TIMEOUT, report).await;
         assert_eq!(result, Err(RecoveryError::UnsavedTruncation { site: "austin".into(), path: "output".into() }));
-
-        // That round has restored `table`, so a periodic commit saves both files.
-        output.write_at(0, b"line").await.unwrap();
-        recover_lost_files(&cluster.administrator, &retirements, TIMEOUT, report).await.unwrap();
-        let observer = fixture.create_client(AUSTIN);
-        assert_eq!(observer.read_file(b"output").await.unwrap(), "line");
-        assert_eq!(observer.read_file(b"table").await.unwrap(), [b"new", &complete_content[3..]].concat());
     });
 }
 

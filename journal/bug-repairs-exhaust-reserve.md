@@ -6,5 +6,5 @@ Found by a model tester. It is a regression of [a fix](bug-corrupt-records-keep-
   and after a restart `dev up` did not finish in 60 s. With 20 on each, one disk stayed at 0 after all files were deleted.
 - **Cause.** `replace_if_corrupt` lets any repair use the whole reserve. It frees nothing until its segment is compacted, which needs that reserve.
   So it takes corrupt records of about the size of the reserve, which is up to 1 GiB.
-- **Open.** Let a repair use the reserve only if its record is in the segment that the compaction is copying.
+- **Fix.** A repair uses the reserve only if compaction has begun to copy the segment of its record.
 - **Test.** `tests/cases/repairs_exhaust_reserve.py`. It passes before that fix.

@@ -49,21 +49,24 @@ async fn compact_segments(store: &Store, repair: &Rc<Repair>) -> io::Result<()> 
     }
     for (segment, _) in segments {
         let all_positions = Position { segment, offset: 0 }..Position { segment: segment + 1, offset: 0 };
-        let (mut positions, mut has_copies) = (all_positions.clone(), false);
+        let mut positions = all_positions.clone();
+        let is_first_attempt = store.compacted_segments.borrow_mut().insert(segment);
         while let Some(batch) = store.read_batch(&mut positions).await {
             // The repair frees the corrupt record, which starts another compaction.
             batch.corrupt_chunks.iter().for_each(|chunk| repair.request_local_repair(*chunk));
-            has_copies |= !batch.records.is_empty();
             store.move_records(batch.records).await?;
             store.limit_rate(batch.byte_count, BYTES_PER_SECOND).await;
         }
         // The copies use the reserve until the segment is removed.
         let deadline = store.runtime.get_monotonic_time() + REPAIR_TIMEOUT;
         while is_full
-            && has_copies
+            && is_first_attempt
             && store.runtime.get_monotonic_time() < deadline
-            && !store.index.list_records(all_positions.clone()).is_empty()
+            && let corrupt_records = store.index.list_records(all_positions.clone())
+            && !corrupt_records.is_empty()
         {
+            // A request is ignored for some time after a failed repair.
+            corrupt_records.iter().for_each(|(chunk, _)| repair.request_local_repair(*chunk));
             store.runtime.sleep(REPAIR_POLL_INTERVAL).await;
         }
         store.remove_segment_if_dead(segment).await?;

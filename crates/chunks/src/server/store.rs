@@ -4,6 +4,7 @@
 //! leave a *reserve* of the file system free, for compaction and for the metadata that deleting files writes.
 
 use std::cell::{Cell, RefCell};
+use std::collections::BTreeSet;
 use std::io;
 use std::ops::Range;
 use std::rc::Rc;
@@ -69,6 +70,8 @@ pub struct Store {
     cache: RefCell<Cache<ChunkId, Record>>,
     added_count: Cell<u64>,
     is_full: Cell<bool>,
+    /// Those that compaction has begun to copy, and not removed.
+    pub compacted_segments: RefCell<BTreeSet<u64>>,
     disk_filled: Notify,
     /// A read holds a slot from its lookup in the index on. The removal of a segment holds all.
     read_slots: Semaphore,
@@ -102,6 +105,7 @@ impl Store {
             cache: RefCell::new(Cache::new(CACHE_BYTES)),
             added_count: Cell::new(0),
             is_full: Cell::new(false),
+            compacted_segments: RefCell::default(),
             disk_filled: Notify::new(),
             read_slots: Semaphore::new(READ_CONCURRENCY as usize),
             runtime,
@@ -303,6 +307,7 @@ impl Store {
             drop(self.read_slots.acquire_many(READ_CONCURRENCY).await);
             self.access_disk(move |segments| segments.remove_segment(segment)).await?;
             self.index.remove_segment(segment);
+            self.compacted_segments.borrow_mut().remove(&segment);
             self.is_full.set(false);
         }
         Ok(())

@@ -7,7 +7,9 @@ use std::time::Duration;
 
 use futures_util::FutureExt;
 use futures_util::future::join_all;
-use pandofs_client::{Error, File, PageCache, ProcessModel, ThreadId, ThreadState, TickCounts, WaitingCall};
+use pandofs_client::{
+    Error, File, NamespaceError, PageCache, ProcessModel, ThreadId, ThreadState, TickCounts, WaitingCall,
+};
 use pandofs_runtime::{HashMap, HashSet, LocalBoxFuture};
 
 use crate::context::MountState;
@@ -243,9 +245,17 @@ impl ProcessModel for Processes {
             });
             files.sort_by_key(|file| file.node.id);
             files.dedup_by_key(|file| file.node.id);
+            let file_count = files.len();
             let refresh_file = async |file: Rc<OpenFile>| {
-                file.set_thread(caller);
-                file.get_attributes().await?;
+                for retry_count in 0.. {
+                    file.set_thread(caller);
+                    match file.get_attributes().await {
+                        Ok(_) => break,
+                        // The refresh has fenced this file or one in its commit group. The retry skips a fenced file.
+                        Err(Error::Namespace(NamespaceError::LocksLost)) if retry_count < file_count => {}
+                        Err(error) => return Err(error),
+                    }
+                }
                 file.node.wait_for_invalidation().await;
                 Ok(())
             };

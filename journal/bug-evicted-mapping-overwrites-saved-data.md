@@ -8,10 +8,9 @@ Found by a model tester, and fixed by a model fixer.
   the file. And a write-back passed `check_claim` until the client's next watch returned. Either way, the stores were rebased on the other mount's version.
 - **Fix.** Each commit names its base, so a store can replace saved bytes only through a rebase. The client now records a gap in its claim: from a
   refusal, or 15 s without a confirmation, until the refresh that follows the next grant. A rebase in that gap on a version of this site fences the file
-  if it has unsaved stores, in the client or in the kernel's pages. This needs no state in the leader and no change of the protocol. A failover alone is no gap.
-- **Cost.** A plain write by another mount in the gap also fences unsaved stores, even if an outage of the site has caused the gap. Each gap costs one refresh.
-- **Limits**, by reading. An `msync` succeeds if it precedes both the next watch and the other mount's first save. It then replaces nothing that this mount has saved.
-  The client sees no gap if a new leader grants the claim to another mount, which releases it before the first reaches that leader, all within 15 s.
-  The stores of both are then merged, and the first mount's win where they overlap.
+  if it has unsaved stores, in the client or in the kernel's pages. This needs no state in the leader and no change of the protocol.
+- **Cost.** Each gap costs one refresh.
+- **Later changes.** Without a refusal, [only a change of the stored bytes](bug-outage-fences-only-mapping.md) fences the file.
+  [A failover is a gap too](bug-failover-hides-eviction.md), and [a commit confirms an expired claim](bug-evicted-msync-succeeds.md).
 - **Test.** `tests/cases/evicted_mapping_overwrites_saved_data.py` has a variant for each cause.
   `an_expired_claim_fences_unsaved_stores_only_if_the_file_has_changed` also covers the mappings that must survive.

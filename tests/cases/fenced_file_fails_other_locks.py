@@ -38,8 +38,9 @@ def check_lock(work_directory: Path) -> Result:
         try:
             time.sleep(PAUSE_SECONDS)
             for name in names:
-                with (other_mount_point / name).open("ab") as file:
-                    file.write(b"B")
+                # Only a change of the stored byte fences the mapping.
+                with open(os.open(other_mount_point / name, os.O_WRONLY), "wb") as file:
+                    file.write(b"B00B")
             executor.submit(time.sleep, 2 if IS_CONTROL else 0)
             lock = executor.submit(fcntl.flock, lock_descriptor, fcntl.LOCK_EX)
             time.sleep(0.1)

@@ -126,6 +126,7 @@ impl Client {
     pub(crate) async fn flush_edits(&self, state: &FileState) -> Result<(Commit, Flush), Error> {
         let (mark, last_number) = (state.get_last_edit(), self.shared.files.get_last_number());
         let manifest = state.editor.flush().await?;
+        state.confirm_expired_claim().await?;
         state.check_not_fenced()?;
         if state.has_abandoned_edits.get() {
             return Err(Error::Cancelled);

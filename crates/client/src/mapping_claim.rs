@@ -49,6 +49,18 @@ pub(crate) struct HeldClaim {
     confirmed_at: Cell<ClockReading>,
 }
 
+/// Why another client can have held the claim. In a gap, a version of this site that changes the bytes of an unsaved store
+/// fences the file.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum ClaimGap {
+    /// The session has changed.
+    Failover,
+    /// No node has confirmed the claim for [`LOCK_LEASE`].
+    Expiry,
+    /// A node has refused the claim, so a change of any byte fences unsaved stores.
+    Refusal,
+}
+
 /// The monotonic clock stops while the host is suspended, and the wall clock can be set back.
 #[derive(Clone, Copy)]
 struct ClockReading {
@@ -73,11 +85,29 @@ impl FileState {
         self.claim.borrow().upgrade().filter(|claim| claim.session.get().is_some())
     }
 
-    /// Whether another client can have held the claim since the last refresh. Unsaved stores must not be rebased on its version.
-    pub fn may_be_evicted(&self) -> bool {
-        self.claim.borrow().upgrade().is_some_and(|claim| {
-            (self.pages.has_claim_gap.get() || claim.may_have_expired()) && !claim.is_replaced_by_lock()
-        })
+    /// `None` unless another client can have held the claim since the last refresh.
+    pub fn find_claim_gap(&self) -> Option<ClaimGap> {
+        let claim = self.claim.borrow().upgrade()?;
+        let gap = self.pages.claim_gap.get().max(claim.may_have_expired().then_some(ClaimGap::Expiry));
+        gap.filter(|_| !claim.is_replaced_by_lock())
+    }
+
+    /// Restores the claim without waiting for the next watch. A refusal fences unsaved write-backs.
+    pub async fn confirm_claim(&self) -> Result<(), Error> {
+        let Some(claim) = self.claim.borrow().upgrade().filter(|claim| !claim.is_replaced_by_lock()) else {
+            return Ok(());
+        };
+        match Box::pin(claim.try_restore_claim()).await {
+            Err(error @ Error::Unavailable { .. }) => Err(error),
+            _ => Ok(()),
+        }
+    }
+
+    /// Call before a commit. It names no claim, so the node would accept the write-backs of an evicted client.
+    pub async fn confirm_expired_claim(&self) -> Result<(), Error> {
+        let needs_confirmation =
+            self.editor.has_write_back() && self.claim.borrow().upgrade().is_some_and(|claim| claim.may_have_expired());
+        if needs_confirmation { self.confirm_claim().await } else { Ok(()) }
     }
 
     pub fn fence_mapping(&self) {
@@ -98,10 +128,15 @@ impl HeldClaim {
     }
 
     /// Call after a node has granted or refused the claim. After a gap, a grant starts the refresh that ends it.
-    fn update_claim_gap(self: &Rc<Self>) {
+    fn update_claim_gap(self: &Rc<Self>, previous_session: Option<ClaimSession>) {
         let (Some(state), session) = (self.state.upgrade(), self.session.get()) else { return };
-        state.pages.has_claim_gap.update(|has_gap| has_gap || session.is_none() || self.may_have_expired());
-        if session.is_none() || !state.pages.has_claim_gap.get() {
+        let new_gap = match session {
+            None => Some(ClaimGap::Refusal),
+            Some(_) if self.may_have_expired() => Some(ClaimGap::Expiry),
+            Some(session) => previous_session.filter(|previous| *previous != session).map(|_| ClaimGap::Failover),
+        };
+        state.pages.claim_gap.update(|gap| gap.max(new_gap));
+        if session.is_none() || state.pages.claim_gap.get().is_none() {
             return;
         }
         self.confirmed_at.set(ClockReading::new(&self.client));
@@ -109,9 +144,13 @@ impl HeldClaim {
         let find_state = move || claim.upgrade().filter(|claim| claim.session.get() == session)?.state.upgrade();
         self.client.get_runtime().spawn(async move {
             while let Some(state) = find_state().filter(|state| state.check_not_fenced().is_ok()) {
-                let error = client.refresh_state(&state, AccessMask::READ_WRITE).await.err();
+                let error = match state.pages.claim_gap.get() {
+                    None => return,
+                    Some(ClaimGap::Failover) => client.drop_outdated_pages(&state).await.err(),
+                    Some(_) => client.refresh_state(&state, AccessMask::READ_WRITE).await.err(),
+                };
                 if error.is_none_or(|error| error.is_not_found()) && find_state().is_some() {
-                    return state.pages.has_claim_gap.set(false);
+                    return state.pages.claim_gap.set(None);
                 }
                 drop(state);
                 client.get_runtime().sleep(CLAIM_WATCH_TIME).await;
@@ -156,15 +195,18 @@ impl HeldClaim {
     }
 
     async fn restore_claim(self: Rc<Self>) {
+        // The next watch repeats it after an error.
+        let _ = self.try_restore_claim().await;
+    }
+
+    async fn try_restore_claim(self: Rc<Self>) -> Result<(), Error> {
         // A lock that is taken after the loss refreshes the pages.
         let is_locked = self.session.get().is_some() && self.has_lifetime_lock();
-        match self.client.send_claim(self.request.get(), ClaimAction::Restore).await {
-            Ok(session) => self.session.set(session),
-            Err(error) if error.is_not_found() => self.session.set(None),
-            // The next watch repeats it.
-            Err(_) => return,
-        }
-        self.update_claim_gap();
+        let session = match self.client.send_claim(self.request.get(), ClaimAction::Restore).await {
+            Err(error) if error.is_not_found() => None,
+            result => result?,
+        };
+        self.update_claim_gap(self.session.replace(session));
         // Otherwise the mapping may be gone. Each watch tries again, and a write-back checks the claim.
         if let Some(state) = self.state.upgrade().filter(|state| state.pages.has_been_mapped.get())
             && self.session.get().is_none()
@@ -173,6 +215,7 @@ impl HeldClaim {
         {
             state.fence_mapping();
         }
+        Ok(())
     }
 }
 
@@ -225,7 +268,7 @@ impl File {
             .or_insert_with(start_watch)
             .insert((request.inode, request.token), Rc::downgrade(&claim));
         self.state.claim.replace(Rc::downgrade(&claim));
-        claim.update_claim_gap();
+        claim.update_claim_gap(None);
         self.claim = Some(claim);
         Ok(true)
     }

@@ -10,12 +10,13 @@ use std::ops::Range;
 use std::rc::{Rc, Weak};
 
 use futures_util::future::try_join;
-use pandofs_chunks::{FileEditor, Manifest, Snapshot, merge_bytes};
+use pandofs_chunks::{FileEditor, Manifest, Snapshot, has_merge_conflict, merge_bytes};
 use pandofs_protocol::Content;
 use pandofs_runtime::LocalBoxFuture;
 use tokio::sync::Mutex;
 
 use crate::file_state::FileState;
+use crate::mapping_claim::ClaimGap;
 use crate::page_reads::PageReads;
 use crate::set_id_bits::EditSource;
 use crate::{Attributes, ChunkError, Client, Error, File, FileTime, Inode};
@@ -51,17 +52,21 @@ struct Change {
     new: Snapshot,
     /// The ranges that the cache has read or written since.
     current_ranges: RefCell<Vec<Range<u64>>>,
-    /// Whether another claimant can have made the change, so that a write-back of the old pages fences the file.
-    follows_eviction: bool,
+    /// Set if another claimant can have made the change, so that a write-back of the old pages can fence the file.
+    claim_gap: Option<ClaimGap>,
 }
 
 impl Change {
-    /// Applies the change to the bytes of `data`, which starts at `offset`, that still have their old value.
-    async fn update_pages(&self, offset: u64, data: &mut [u8]) -> Result<(), Error> {
+    /// Applies the change to the bytes of `data`, which starts at `offset`, that still have their old value. Returns
+    /// `false` if `claim_gap` forbids that merge.
+    async fn update_pages(&self, offset: u64, data: &mut [u8]) -> Result<bool, Error> {
+        if self.claim_gap == Some(ClaimGap::Refusal) {
+            return Ok(false);
+        }
         let clip_range = |range: &Range<u64>, to: &Range<u64>| range.start.max(to.start)..range.end.min(to.end);
         let range = clip_range(&self.range, &(offset..offset + data.len() as u64));
         if range.is_empty() {
-            return Ok(());
+            return Ok(true);
         }
         let old_start = self.old.1 + (range.start - self.range.start);
         let old_range = old_start..old_start + (range.end - range.start);
@@ -72,8 +77,12 @@ impl Change {
                 new[indexes.clone()].copy_from_slice(&old[indexes]);
             }
         }
-        merge_bytes(&mut data[(range.start - offset) as usize..], &old, &new);
-        Ok(())
+        let data = &mut data[(range.start - offset) as usize..];
+        if self.claim_gap.is_some() && has_merge_conflict(data, &old, &new) {
+            return Ok(false);
+        }
+        merge_bytes(data, &old, &new);
+        Ok(true)
     }
 }
 
@@ -93,8 +102,8 @@ pub(crate) struct Pages {
     /// Whether the write-through cache can lack the next edit.
     is_cache_distrusted: Cell<bool>,
     pub has_been_mapped: Cell<bool>,
-    /// The claim has expired or was refused, and no refresh has followed its next grant yet.
-    pub has_claim_gap: Cell<bool>,
+    /// Set until a refresh has followed the next grant of the claim.
+    pub claim_gap: Cell<Option<ClaimGap>>,
     /// A commit has changed the file while another client had its claim, and that client may not know yet.
     pub is_mapped_elsewhere: Cell<bool>,
     pub reads: PageReads,
@@ -178,11 +187,10 @@ impl File {
                     return Ok(());
                 };
                 drop(guard);
-                if change.follows_eviction {
+                if !change.update_pages(offset, &mut data).await? {
                     self.state.fence_mapping();
                     return self.state.check_not_fenced();
                 }
-                change.update_pages(offset, &mut data).await?;
             }
         };
         let result = async {
@@ -217,7 +225,7 @@ impl File {
                 state,
                 get_range(wrong_offset),
                 (state.editor.take_snapshot(&get_range(offset)), offset),
-                false,
+                None,
             );
         }
         Ok(())
@@ -233,7 +241,7 @@ impl File {
                 &self.state,
                 offset..offset.saturating_add(length),
                 (cached.take_snapshot(&(0..length)), 0),
-                false,
+                None,
             );
         }
     }
@@ -253,7 +261,7 @@ impl File {
         self.record_earlier_stores();
         state.pages.start_invalidation(first_offset, self.get_size(), current_cache);
         match old {
-            Some(old) => self.client.record_change(state, range.clone(), (old, range.start), false),
+            Some(old) => self.client.record_change(state, range.clone(), (old, range.start), None),
             None => state.pages.mark_current(&range),
         }
         Ok(())
@@ -279,12 +287,17 @@ impl Client {
         };
         let snapshots =
             Vec::from_iter(caches.into_iter().map(|cache| (cache, state.editor.take_snapshot(&WHOLE_FILE))));
-        state.editor.rebase_and_merge(manifest).await?;
+        let (is_local_change, mut has_conflict) = (content.version.origin == self.get_site(), false);
+        let handle_conflict = async {
+            has_conflict = true;
+            // The watch may not have reported a new session yet.
+            if is_local_change { state.confirm_claim().await } else { Ok(()) }
+        };
+        state.editor.rebase_and_merge(manifest, handle_conflict).await?;
         snapshots.into_iter().for_each(|(cache, content)| cache.keep_longer_content(content, size));
         state.set_base(attributes, content.version);
-        let is_local_change = content.version.origin == self.get_site();
         state.set_site_update(is_local_change);
-        self.finish_base_change(state, old, is_local_change);
+        self.finish_base_change(state, old, state.find_claim_gap().filter(|_| is_local_change), has_conflict);
         Ok(())
     }
 
@@ -296,27 +309,38 @@ impl Client {
             cache.keep_longer_content(state.editor.take_snapshot(&WHOLE_FILE), state.editor.get_size());
         }
         state.editor.clear_base();
-        self.finish_base_change(state, old, true);
+        self.finish_base_change(state, old, state.find_claim_gap().filter(|gap| *gap >= ClaimGap::Expiry), true);
     }
 
-    /// Ends a change of the base, before which the content was `old`. `is_local_change` is set if this site has made it.
-    fn finish_base_change(&self, state: &Rc<FileState>, old: Option<Snapshot>, is_local_change: bool) {
+    /// Ends a change of the base, before which the content was `old`. `has_conflict` is set if it overlaps a store.
+    fn finish_base_change(
+        &self,
+        state: &Rc<FileState>,
+        old: Option<Snapshot>,
+        claim_gap: Option<ClaimGap>,
+        has_conflict: bool,
+    ) {
         state.renew_edit_times(FileTime::from_nanoseconds(self.get_runtime().get_wall_time()));
         state.pages.start_invalidation(0, state.editor.get_size(), None);
         state.pages.list_caches().iter().for_each(|cache| cache.record_replacement());
-        let follows_eviction = is_local_change && state.may_be_evicted();
         if let Some(old) = old {
-            self.record_change(state, WHOLE_FILE, (old, 0), follows_eviction);
+            self.record_change(state, WHOLE_FILE, (old, 0), claim_gap);
         }
-        if follows_eviction && state.editor.has_write_back() {
+        if claim_gap.is_some_and(|gap| has_conflict || gap == ClaimGap::Refusal) && state.editor.has_write_back() {
             state.fence_mapping();
         }
     }
 
     /// Keeps the change of `range` from `old` to the current content until the running invalidations have ended.
-    fn record_change(&self, state: &Rc<FileState>, range: Range<u64>, old: (Snapshot, u64), follows_eviction: bool) {
+    fn record_change(
+        &self,
+        state: &Rc<FileState>,
+        range: Range<u64>,
+        old: (Snapshot, u64),
+        claim_gap: Option<ClaimGap>,
+    ) {
         let (pages, new) = (&state.pages, state.editor.take_snapshot(&range));
-        let change = Rc::new(Change { range, old, new, current_ranges: RefCell::default(), follows_eviction });
+        let change = Rc::new(Change { range, old, new, current_ranges: RefCell::default(), claim_gap });
         pages.changes.borrow_mut().push_back(change.clone());
         for changes in pages.write_backs.borrow().iter().filter_map(Weak::upgrade) {
             changes.borrow_mut().push_back(change.clone());

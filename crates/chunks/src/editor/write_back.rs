@@ -27,16 +27,26 @@ impl FileEditor {
     }
 
     /// Like [`Self::rebase`], but write-backs replace only the bytes that they had changed. No edit may be made meanwhile.
-    /// It takes effect in its last poll, and not at all after an error.
-    pub async fn rebase_and_merge(&self, base: Manifest) -> Result<(), ChunkError> {
-        let corrections = if self.has_write_back() { self.merge_write_backs(&base).await? } else { Vec::new() };
+    /// It takes effect in its last poll, and not at all after an error. Before that, it awaits `handle_conflict` if `base`
+    /// has changed one of those bytes too.
+    pub async fn rebase_and_merge<E: From<ChunkError>>(
+        &self,
+        base: Manifest,
+        handle_conflict: impl Future<Output = Result<(), E>>,
+    ) -> Result<(), E> {
+        let (corrections, has_conflict) =
+            if self.has_write_back() { self.merge_write_backs(&base).await? } else { (Vec::new(), false) };
+        if has_conflict {
+            handle_conflict.await?;
+        }
         self.rebase(base);
         corrections.into_iter().for_each(|edit| self.state.borrow_mut().add_edit(edit));
         Ok(())
     }
 
-    /// Returns the edits that must follow the existing ones on `new_base`.
-    async fn merge_write_backs(&self, new_base: &Manifest) -> Result<Vec<Edit>, ChunkError> {
+    /// Returns the edits that must follow the existing ones on `new_base`, and whether the merge has a conflict.
+    async fn merge_write_backs(&self, new_base: &Manifest) -> Result<(Vec<Edit>, bool), ChunkError> {
+        let mut has_conflict = false;
         let (written, mut corrections) = (self.take_snapshot(&WHOLE_FILE), Vec::new());
         let [old, new] = [self.get_base(), new_base.clone()].map(|base| self.replay_other_edits(base));
         for range in self.list_write_back_ranges(new_base) {
@@ -46,6 +56,7 @@ impl FileEditor {
                 let (mut merged, old, new) =
                     try_join3(written.read_padded(&range), old.read_padded(&range), new.read_padded(&range)).await?;
                 if old != new {
+                    has_conflict |= has_merge_conflict(&merged, &old, &new);
                     merge_bytes(&mut merged, &old, &new);
                     self.wait_for_capacity().await?;
                     corrections.extend(self.state.borrow_mut().stage_edits(
@@ -57,7 +68,7 @@ impl FileEditor {
                 }
             }
         }
-        Ok(corrections)
+        Ok((corrections, has_conflict))
     }
 
     /// `base` with the edits that are not write-backs.
@@ -75,6 +86,11 @@ impl FileEditor {
         let runs = spans.chunk_by(|first, second| first.range.end == second.range.start);
         runs.map(|run| run[0].range.start..run[run.len() - 1].range.end).collect()
     }
+}
+
+/// Whether `bytes` and `new` both differ from `old` at some index.
+pub fn has_merge_conflict(bytes: &[u8], old: &[u8], new: &[u8]) -> bool {
+    bytes.iter().zip(old).zip(new).any(|((byte, old), new)| byte != old && new != old)
 }
 
 /// Gives each byte of `bytes` that still has its value in `old` its value in `new`.

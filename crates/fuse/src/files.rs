@@ -128,6 +128,10 @@ impl Context {
             file = file.join_handle(&other);
         }
         let file = self.attach_file(file, node.0, flags).await;
+        if file.is_mappable {
+            // With attributes that were leased before the open, the kernel would not report a cached read of this writer.
+            self.mount.kernel_cache.expire_attributes(node.0);
+        }
         if options.truncate {
             file.set_size(0).await?;
             file.node.record_truncation(0);

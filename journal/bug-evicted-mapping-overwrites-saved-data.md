@@ -12,5 +12,6 @@ Found by a model tester, and fixed by a model fixer.
 - **Cost.** Each gap costs one refresh.
 - **Later changes.** Without a refusal, [only a change of the stored bytes](bug-outage-fences-only-mapping.md) fences the file.
   [A failover is a gap too](bug-failover-hides-eviction.md), and [a commit confirms an expired claim](bug-evicted-msync-succeeds.md).
+- **Since then,** [any change of a page with a store](bug-evicted-store-corrupts-saved-value.md) fences the file in a gap, not only one of the stored bytes.
 - **Test.** `tests/cases/evicted_mapping_overwrites_saved_data.py` has a variant for each cause.
   `an_expired_claim_fences_unsaved_stores_only_if_the_file_has_changed` also covers the mappings that must survive.

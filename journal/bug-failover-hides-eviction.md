@@ -10,4 +10,5 @@ Found by a model tester, and fixed by a model fixer.
 - **Cost.** One `GetAttributes` per claimed file after a failover, and one call per rebase with a conflict. A plain `write` to the bytes of an
   unsaved store during a failover now fences the file too.
 - **Limits**, by reading. Stores that share no byte are merged. So are stores that are still in the kernel's pages, if a refresh precedes the restoration of the claim.
+- **Since then,** [any change of a page with a store](bug-evicted-store-corrupts-saved-value.md) fences the file in a gap, not only one of the stored bytes.
 - **Test.** `tests/cases/failover_hides_eviction.py`.

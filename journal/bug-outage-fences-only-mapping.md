@@ -10,4 +10,5 @@ Found by a model tester, and fixed by a model fixer.
   If a node has refused the claim, any version still does.
 - **Cost.** The client cannot tell an outage from an eviction by a mount that has released the claim again. If the stores of the two
   mounts share no byte, they are merged like a store and a `write`. A `write` in a gap to the bytes of an unsaved store still fences the file.
+- **Since then,** [any change of a page with a store](bug-evicted-store-corrupts-saved-value.md) fences the file in a gap, not only one of the stored bytes.
 - **Test.** `tests/cases/outage_fences_only_mapping.py`.

@@ -10,7 +10,7 @@ use std::ops::Range;
 use std::rc::{Rc, Weak};
 
 use futures_util::future::try_join;
-use pandofs_chunks::{FileEditor, Manifest, Snapshot, has_merge_conflict, merge_bytes};
+use pandofs_chunks::{FileEditor, Manifest, Snapshot, merge_bytes};
 use pandofs_protocol::Content;
 use pandofs_runtime::LocalBoxFuture;
 use tokio::sync::Mutex;
@@ -78,7 +78,7 @@ impl Change {
             }
         }
         let data = &mut data[(range.start - offset) as usize..];
-        if self.claim_gap.is_some() && has_merge_conflict(data, &old, &new) {
+        if self.claim_gap.is_some() && old != new {
             return Ok(false);
         }
         merge_bytes(data, &old, &new);
@@ -312,7 +312,7 @@ impl Client {
         self.finish_base_change(state, old, state.find_claim_gap().filter(|gap| *gap >= ClaimGap::Expiry), true);
     }
 
-    /// Ends a change of the base, before which the content was `old`. `has_conflict` is set if it overlaps a store.
+    /// Ends a change of the base, before which the content was `old`. `has_conflict` is set if it changes a page with a store.
     fn finish_base_change(
         &self,
         state: &Rc<FileState>,

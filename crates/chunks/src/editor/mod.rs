@@ -23,7 +23,7 @@ use self::read_ahead::{ReadAhead, prefetch_range};
 pub use self::snapshot::Snapshot;
 use self::snapshot::list_pieces;
 use self::staging::{StagedChunk, Staging};
-pub use self::write_back::{has_merge_conflict, merge_bytes};
+pub use self::write_back::merge_bytes;
 use crate::client::{Piece, clip_read};
 use crate::lease::{LeaseGuard, LeaseHolder};
 use crate::manifest::{Entry, MAX_INLINE_BYTES, MAX_SUFFIX_BYTES};

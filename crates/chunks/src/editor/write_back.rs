@@ -28,7 +28,7 @@ impl FileEditor {
 
     /// Like [`Self::rebase`], but write-backs replace only the bytes that they had changed. No edit may be made meanwhile.
     /// It takes effect in its last poll, and not at all after an error. Before that, it awaits `handle_conflict` if `base`
-    /// has changed one of those bytes too.
+    /// has changed one of their pages too.
     pub async fn rebase_and_merge<E: From<ChunkError>>(
         &self,
         base: Manifest,
@@ -56,7 +56,8 @@ impl FileEditor {
                 let (mut merged, old, new) =
                     try_join3(written.read_padded(&range), old.read_padded(&range), new.read_padded(&range)).await?;
                 if old != new {
-                    has_conflict |= has_merge_conflict(&merged, &old, &new);
+                    // A store can have covered bytes that it has not changed.
+                    has_conflict = true;
                     merge_bytes(&mut merged, &old, &new);
                     self.wait_for_capacity().await?;
                     corrections.extend(self.state.borrow_mut().stage_edits(
@@ -86,11 +87,6 @@ impl FileEditor {
         let runs = spans.chunk_by(|first, second| first.range.end == second.range.start);
         runs.map(|run| run[0].range.start..run[run.len() - 1].range.end).collect()
     }
-}
-
-/// Whether `bytes` and `new` both differ from `old` at some index.
-pub fn has_merge_conflict(bytes: &[u8], old: &[u8], new: &[u8]) -> bool {
-    bytes.iter().zip(old).zip(new).any(|((byte, old), new)| byte != old && new != old)
 }
 
 /// Gives each byte of `bytes` that still has its value in `old` its value in `new`.

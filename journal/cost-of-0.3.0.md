@@ -40,3 +40,19 @@ And of `0784139`:
 | Cached read, in s | 0.097, 0.102, 0.094 | 0.096, 0.097, 0.095 |
 
 The fixes since `e0f8f6c` add no cost that these runs can show.
+
+And of `5604ca7`, with a catch-up of 10 million operations:
+
+| Measure | 0.2.0 | `5604ca7` |
+|---|---|---|
+| CPU µs per metadata call | 819, 791, 797 | 812, 816, 803 |
+| Median latency in ms | 3.9, 3.4, 3.4 | 3.7, 3.8, 3.3 |
+| Untar, in s | 11.7, 9.8, 10.2 | 13.2, 14.0, 12.8 |
+| Write and `fsync`, in s | 1.53, 1.16, 1.24 | 1.28, 1.45, 1.50 |
+| First read, in s | 0.32, 0.29, 0.29 | 0.60, 0.66, 0.60 |
+| Cached read, in s | 0.094, 0.124, 0.092 | 0.092, 0.096, 0.104 |
+| Catch-up: convergence, in s | 142, 164, 151 | 180, 179, 174 |
+| Catch-up: failed local calls | 65; 145,355; 78,112 | 0; 0; 0 |
+| Catch-up: p99 of local calls, in s | 67.2, 35.9, 69.9 | 4.1, 2.6, 0.8 |
+
+The catch-up takes a fifth longer. Which fix causes that was not measured.

@@ -12,7 +12,7 @@ Three alternating runs of `d3cde17` (0.2.0) and `4f01734`, on an idle machine wi
 | Cached read in calls of 4 KiB, in s | 0.068, 0.069, 0.067 | 0.071, 0.068, 0.070 |
 
 A call takes 4% more CPU, and an uncached sequential read takes twice as long. Which fix causes the latter was not measured.
-The other differences are within the spread. [The entry of F129](bug-f129-catch-up-stalls-local-calls.md) has the catch-up.
+The other differences are within the spread. [The entry of F129](bugs/replication/f129-catch-up-stalls-local-calls.md) has the catch-up.
 
 A later measurement of `e0f8f6c`, made in the same way:
 

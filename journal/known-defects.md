@@ -41,7 +41,7 @@ The first version broke five tests that partition a cluster within a second of i
 race, so it and the simulated cluster now return only after the check.
 
 One history is undecidable: the restored disks predate any contact with the holders, and no reachable site has ever heard from them either.
-That is a new cluster, as far as anything reachable can tell. It now applies only to empty disks: see `bug-k4-restore-before-first-contact.md`.
+That is a new cluster, as far as anything reachable can tell. It now applies only to empty disks: see `bugs/membership/k4-restore-before-first-contact.md`.
 
 ## Two equal renames
 

@@ -14,7 +14,7 @@ read under one, or has read that version. It goes to the former version only if 
 | None of these | Returns the file to the handle's former base, as if nothing had moved |
 
 A return is refused (`EIO`) while the mount has a lock on the file, or another open writer has edited the new version, has read it
-without a lock, or may have mapped it. [An earlier return](bug-f40-idle-writer-freezes-readers.md) had no such condition, and split transactions.
+without a lock, or may have mapped it. [An earlier return](bugs/open-files/f40-idle-writer-freezes-readers.md) had no such condition, and split transactions.
 
 | Other option | Why not |
 |---|---|

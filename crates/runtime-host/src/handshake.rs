@@ -34,7 +34,7 @@ use crate::reloading_key::ReloadingKey;
 use crate::socket::Socket;
 
 /// Covers the frames and the messages of all services.
-const PROTOCOL_VERSION: u16 = 3;
+const PROTOCOL_VERSION: u16 = 4;
 
 pub(crate) type Stream = TlsStream<Socket>;
 type LayoutHash = [u8; 16];

@@ -25,7 +25,7 @@ use serde::{Deserialize, Serialize};
 use crate::ServerError;
 use crate::first_start::create_empty_file;
 
-const FORMAT_VERSION: u32 = 3;
+const FORMAT_VERSION: u32 = 4;
 const LOCK_FILE_NAME: &str = "lock";
 const IDENTITY_FILE_NAME: &str = "identity.toml";
 const EMPTIED_FILE_NAME: &str = "emptied";
@@ -201,7 +201,7 @@ mod tests {
         let stored = IdentityFile { format_version: 1, identity: create_identity() };
         fs::write(&path, toml::to_string(&stored).unwrap()).unwrap();
         DataDirectory::open(root.path(), &create_identity()).unwrap();
-        assert!(fs::read_to_string(&path).unwrap().starts_with("format_version = 3\n"));
+        assert!(fs::read_to_string(&path).unwrap().starts_with("format_version = 4\n"));
     }
 
     #[test]
@@ -216,8 +216,8 @@ mod tests {
         let layout = Layout { event_loop_count: 2, ..create_identity().layout };
         assert_refused(path, &NodeIdentity { layout, ..create_identity() }, "differ");
 
-        fs::write(path.join(IDENTITY_FILE_NAME), "format_version = 4").unwrap();
-        assert_refused(path, &identity, "format version 4");
+        fs::write(path.join(IDENTITY_FILE_NAME), "format_version = 5").unwrap();
+        assert_refused(path, &identity, "format version 5");
         fs::remove_file(path.join(IDENTITY_FILE_NAME)).unwrap();
         fs::create_dir(path.join("log")).unwrap();
         assert_refused(path, &identity, "no identity.toml");

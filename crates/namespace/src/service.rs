@@ -212,6 +212,12 @@ impl NamespaceService {
                 let location = revive.purged.as_ref().and_then(|purged| purged.location.as_ref());
                 location.map_or(Ok(()), |location| validate_location(&location.parent, &location.name))?;
             }
+            Call::Acquire(_)
+            | Call::CommitFiles(_)
+            | Call::PollFiles(_)
+            | Call::WaitForLock(_)
+            | Call::ListBlockingHolders { .. }
+            | Call::PollDirectoryMoves { .. } => return Err(Error::NotSupported),
             Call::CommitGroup(commits) => validate_group(commits)?,
             Call::SetLocks(request) => validate_locks(&request.locks)?,
             Call::Peer { .. } | Call::RenewHandles(HandleRenewal { shard: ShardId::TOPOLOGY, .. })

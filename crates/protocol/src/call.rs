@@ -9,10 +9,10 @@ use serde::{Deserialize, Serialize};
 
 use crate::cache::CacheRequest;
 use crate::{
-    AccessMask, AttributeChanges, ChangeToken, ClaimTicket, ClaimWatch, Claimant, Credentials, DisplacementFilter,
-    FileKind, FileLock, HandleRenewal, HandleTicket, Inode, InodeToken, ListingId, Location, LockHolder,
-    LockRegistration, MappingClaim, NameHash, Ownership, PROTOCOL_VERSION, RequestId, SetLocks, ShardMap, TimeUpdate,
-    VersionId,
+    AccessMask, Acquire, AttributeChanges, ChangeToken, ClaimTicket, ClaimWatch, Claimant, CommitFiles, Credentials,
+    DisplacementFilter, FileKind, FileLock, FilePoll, HandleRenewal, HandleTicket, HolderId, Inode, InodeToken,
+    ListingId, Location, LockHolder, LockRegistration, LockWait, MappingClaim, NameHash, NewDelegation, Ownership,
+    PROTOCOL_VERSION, RequestId, Sequence, SetLocks, ShardMap, TimeUpdate, VersionId,
 };
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -32,6 +32,8 @@ pub struct Request {
     pub handle_ticket: Option<HandleTicket>,
     /// Asks for [`Response::WithReceipt`](crate::Response::WithReceipt). A mutation passes on those of earlier responses.
     pub receipts: Option<Vec<CommitReceipt>>,
+    /// A call waits for no delegation of its own holder, and sends that no recall.
+    pub holder: Option<HolderId>,
 }
 
 impl Request {
@@ -47,6 +49,7 @@ impl Request {
             claim_ticket: None,
             handle_ticket: None,
             receipts: None,
+            holder: None,
         }
     }
 }
@@ -151,6 +154,18 @@ pub enum Call {
     Peer { shard: ShardId, payload: Bytes },
     /// `Path`, from the topology leader's memory alone: without conflict names, and possibly outdated. Needs root.
     GuessPath { directory: Inode },
+    /// `Acquisition`.
+    Acquire(Acquire),
+    /// `Commits`.
+    CommitFiles(CommitFiles),
+    /// `Recalls`.
+    PollFiles(FilePoll),
+    /// `ConflictingLock`: `None` if it is the waiter's turn. Otherwise the client repeats the call at once.
+    WaitForLock(LockWait),
+    /// `BlockingHolders`. Needs root.
+    ListBlockingHolders { shard: ShardId },
+    /// `DirectoryMoves`. It waits for a move after `cursor`, for at most [`FILE_POLL_TIME`](crate::timing::FILE_POLL_TIME).
+    PollDirectoryMoves { cursor: Sequence },
 }
 
 /// `open(O_CREAT)`, `mknod` and `symlink`.
@@ -165,6 +180,7 @@ pub struct Create {
     pub open_existing: Option<AccessMask>,
     /// If set, a new file is marked as by [`Truncation::Announce`], so that other truncations follow its first writes.
     pub mark_holder: Option<LockHolder>,
+    pub delegation: Option<NewDelegation>,
 }
 
 /// Saves `commit`, whose file another site has deleted, in a new inode with the last path and the attributes of that file.
@@ -323,6 +339,7 @@ impl Call {
                 | Self::Commit(_)
                 | Self::Revive(_)
                 | Self::CommitGroup(_)
+                | Self::CommitFiles(_)
                 | Self::SetLocks(_)
         )
     }
@@ -363,6 +380,7 @@ impl Call {
                 | Self::GetAttributes { .. }
                 | Self::CheckAccess { .. }
                 | Self::Open { .. }
+                | Self::Acquire(_)
                 | Self::ListDirectory(_)
         )
     }
@@ -405,9 +423,11 @@ impl Call {
             false => shards.get_home_shard(parent),
         };
         match self {
-            Self::GetPath { .. } | Self::GuessPath { .. } | Self::GetParent { .. } | Self::ListConflicts { .. } => {
-                ShardId::TOPOLOGY
-            }
+            Self::GetPath { .. }
+            | Self::GuessPath { .. }
+            | Self::GetParent { .. }
+            | Self::ListConflicts { .. }
+            | Self::PollDirectoryMoves { .. } => ShardId::TOPOLOGY,
             Self::Lookup { parent, name, .. }
             | Self::Create(Create { parent, name, .. })
             | Self::Unlink { parent, name }
@@ -418,7 +438,15 @@ impl Call {
             | Self::Rename(Rename { source_parent: parent, source_name: name, .. }) => get_entry_shard(*parent, name),
             Self::LeaseNames { parent, names } => get_entry_shard(*parent, names.first().map_or(&[], |name| name)),
             Self::Revive(revive) => shards.get_home_shard(revive.commit.inode),
+            Self::Acquire(Acquire { file, .. }) | Self::WaitForLock(LockWait { file, .. }) => {
+                shards.get_home_shard(file.inode)
+            }
+            Self::CommitFiles(CommitFiles { files, .. }) => {
+                files.first().map_or(ShardId::TOPOLOGY, |commit| shards.get_home_shard(commit.file.inode))
+            }
             Self::PollLease { shard, .. }
+            | Self::PollFiles(FilePoll { shard, .. })
+            | Self::ListBlockingHolders { shard }
             | Self::RenewHandles(HandleRenewal { shard, .. })
             | Self::WatchClaims(ClaimWatch { shard, .. })
             | Self::LeasePartition { shard, .. } => *shard,

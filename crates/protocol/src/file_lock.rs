@@ -8,10 +8,8 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Inode, VersionId};
+use crate::{FileReference, Inode, VersionId};
 
-/// A holder that has not renewed its lease for this long loses all its locks to the first request that conflicts.
-pub const LOCK_LEASE: Duration = Duration::from_secs(15);
 /// See [`FileLock::DELEGATION`].
 pub const DELEGATION_TIME: Duration = Duration::from_millis(500);
 
@@ -103,4 +101,18 @@ pub enum LockOutcome {
     Granted { inode: Inode, version: Option<VersionId> },
     /// Nothing changed, because another holder has this lock.
     Conflict(FileLock),
+}
+
+/// Queues for `lock`. When it is the waiter's turn, the range is reserved for its [`SetLocks`] for a short time.
+///
+/// It is a waiter's turn if `lock` conflicts neither with a stored lock nor with that of an earlier waiter whose turn it is.
+/// So waiters for one range succeed in order, and the queue adds no deadlock.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LockWait {
+    pub file: FileReference,
+    /// See [`Acquire::ticket`](crate::Acquire::ticket).
+    pub ticket: u64,
+    /// That of the client's other locks on the file.
+    pub holder: Option<LockHolder>,
+    pub lock: FileLock,
 }

@@ -3,16 +3,10 @@
 //! A client has one set of inodes on each shard. An open adds to it, and a renewal replaces it. The sets live in
 //! the memory of the shard's leader, so a new leader purges nothing until the clients can have sent theirs.
 
-use std::time::Duration;
-
 use pandofs_transport::ShardId;
 use serde::{Deserialize, Serialize};
 
 use crate::Inode;
-
-/// How long a set outlasts the last call of its holder.
-pub const HANDLE_LEASE_TIME: Duration = Duration::from_secs(120);
-pub const HANDLE_RENEWAL_INTERVAL: Duration = Duration::from_secs(2);
 
 /// Identifies one request for leases.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

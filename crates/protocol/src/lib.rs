@@ -8,6 +8,7 @@ mod attributes;
 pub mod cache;
 mod call;
 mod credentials;
+mod delegation;
 mod directory_times;
 mod error;
 mod fallback;
@@ -17,6 +18,7 @@ pub mod limits;
 mod mapping_claim;
 mod reply;
 mod routing;
+pub mod timing;
 mod token;
 
 pub use attributes::{
@@ -27,15 +29,20 @@ pub use call::{
     XattrMode,
 };
 pub use credentials::{Capabilities, Capability, Credentials, MappedIds};
+pub use delegation::{
+    AccessLevel, Acquire, Acquisition, BlockingHolder, BranchTip, BufferId, CommitFiles, CommitResult, CommitTarget,
+    Delegation, DirectoryMoves, Disposition, Epoch, FileCommit, FileGrant, FilePoll, FileRecalls, FileReference,
+    FileReport, HolderId, NewDelegation, NewVersion, Recall, RecallKind, Refusal, Sequence,
+};
 pub use directory_times::DirectoryTimes;
 pub use error::Error;
 pub use fallback::{
     DisplacedVersion, Displacement, DisplacementFilter, DisplacementPage, PendingFile, PendingFilePage,
 };
 pub use file_lock::{
-    DELEGATION_TIME, FileLock, LOCK_LEASE, LockHolder, LockOutcome, LockOwner, LockRange, LockRegistration, SetLocks,
+    DELEGATION_TIME, FileLock, LockHolder, LockOutcome, LockOwner, LockRange, LockRegistration, LockWait, SetLocks,
 };
-pub use handle_lease::{HANDLE_LEASE_TIME, HANDLE_RENEWAL_INTERVAL, HandleRenewal, HandleTicket};
+pub use handle_lease::{HandleRenewal, HandleTicket};
 pub use mapping_claim::{
     CLAIM_SILENCE_TIME, CLAIM_WATCH_TIME, ClaimAction, ClaimRequests, ClaimSession, ClaimTicket, ClaimWatch, Claimant,
     MappingClaim,
@@ -47,6 +54,7 @@ pub use reply::{
     GroupOutcome, ListingId, OpenFile, PathComponent, Redirect, RemovedLink, Reply, Response, Statistics,
 };
 pub use routing::{NameHash, ShardMap, compose_inode, get_inode_origin, is_directory_inode};
+pub use timing::{HANDLE_LEASE_TIME, HANDLE_RENEWAL_INTERVAL, LOCK_LEASE};
 pub use token::{HandleAccess, InodeToken};
 
 /// The version of the wire format. A node refuses a request with another version.

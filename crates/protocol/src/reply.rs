@@ -7,8 +7,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::cache::LeasedValue;
 use crate::{
-    Attributes, ClaimRequests, ClaimSession, Content, DisplacementPage, Error, FileKind, FileLock, Inode, InodeToken,
-    LockOutcome, NameHash, PendingFilePage, VersionId,
+    Acquisition, Attributes, BlockingHolder, ClaimRequests, ClaimSession, CommitResult, Content, DirectoryMoves,
+    DisplacementPage, Error, FileKind, FileLock, FileRecalls, Inode, InodeToken, LockOutcome, NameHash,
+    PendingFilePage, VersionId,
 };
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -73,6 +74,11 @@ pub enum Reply {
     /// Whether another client waits for the [truncation](crate::Truncation) of the version, or `None` if there is none.
     /// It can have expired.
     Truncation(Option<bool>),
+    Acquisition(Acquisition),
+    Commits(CommitResult),
+    Recalls(FileRecalls),
+    BlockingHolders(Vec<BlockingHolder>),
+    DirectoryMoves(DirectoryMoves),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -6,7 +6,10 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{AccessMask, Call, Commit, Create, Inode, ListDirectory, MappingClaim, Rename, SetLocks};
+use crate::{
+    AccessMask, Acquire, Call, Commit, CommitFiles, CommitTarget, Create, Inode, ListDirectory, LockWait, MappingClaim,
+    Rename, SetLocks,
+};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct InodeToken {
@@ -78,6 +81,19 @@ impl Call {
                     .collect()
             }
             Self::CommitGroup(commits) => commits.iter().map(|(_, commit)| commit.inode).collect(),
+            Self::Acquire(Acquire { file, .. }) | Self::WaitForLock(LockWait { file, .. }) => vec![file.inode],
+            // The epoch suffices for a return.
+            Self::CommitFiles(CommitFiles { files, .. }) => {
+                let mut inodes = Vec::new();
+                for commit in files {
+                    let Some(version) = &commit.version else { continue };
+                    inodes.push(commit.file.inode);
+                    if let CommitTarget::Revival(Some(purged)) = &version.target {
+                        inodes.extend(purged.location.iter().map(|location| location.parent).chain(purged.copy_of));
+                    }
+                }
+                inodes
+            }
             Self::Link { inode, parent, .. } => vec![*inode, *parent],
             Self::Rename(Rename { source_parent, target_parent, .. }) => vec![*source_parent, *target_parent],
             Self::RequestToken { .. }
@@ -85,6 +101,9 @@ impl Call {
             | Self::ListPendingFiles { .. }
             | Self::GetStatistics { .. }
             | Self::PollLease { .. }
+            | Self::PollFiles(_)
+            | Self::ListBlockingHolders { .. }
+            | Self::PollDirectoryMoves { .. }
             | Self::WatchClaims(_)
             | Self::RenewHandles(_)
             | Self::Peer { .. } => Vec::new(),

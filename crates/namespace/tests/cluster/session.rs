@@ -53,7 +53,7 @@ pub fn decode_content(manifest: &Bytes) -> String {
 }
 
 pub fn create_file_call(parent: Inode, name: &str, file: NewFile) -> Create {
-    Create { parent, name: to_bytes(name), mode: 0o644, file, open_existing: None, mark_holder: None }
+    Create { parent, name: to_bytes(name), mode: 0o644, file, open_existing: None, mark_holder: None, delegation: None }
 }
 
 pub fn create_rename(source: (Inode, &str), target: (Inode, &str)) -> Rename {

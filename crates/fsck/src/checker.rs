@@ -7,7 +7,7 @@ use pandofs_crdt::{
 };
 use pandofs_namespace::rows::{AccessRace, Header, LoggedMove, RowKey, TokenSecret};
 use pandofs_protocol::limits::validate_name;
-use pandofs_protocol::{Displacement, ShardMap};
+use pandofs_protocol::{Displacement, ShardMap, Touch};
 use pandofs_runtime::codec::{DecodeError, decode, encode};
 use pandofs_transport::{Layout, ShardId, SiteId};
 
@@ -130,6 +130,7 @@ impl SiteChecker {
             RowKey::Link { inode, link_id } => {
                 self.overflow_rows.entry(inode).or_default().links.push((link_id, decode(value)?))
             }
+            RowKey::Touched { .. } => drop(decode::<Vec<Touch>>(value)?),
             RowKey::Displaced { .. } => drop(decode::<Vec<Displacement>>(value)?),
             RowKey::Retained { .. } | RowKey::Incomplete { .. } | RowKey::SplitRequest(_) => {}
             RowKey::LoggedMove { slot } => {

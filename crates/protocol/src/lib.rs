@@ -20,6 +20,7 @@ mod reply;
 mod routing;
 pub mod timing;
 mod token;
+mod touch;
 
 pub use attributes::{
     AccessMask, AttributeChanges, Attributes, ChangeToken, Content, TimeUpdate, VersionId, mode_bits,
@@ -56,6 +57,7 @@ pub use reply::{
 pub use routing::{NameHash, ShardMap, compose_inode, get_inode_origin, is_directory_inode};
 pub use timing::{HANDLE_LEASE_TIME, HANDLE_RENEWAL_INTERVAL, LOCK_LEASE};
 pub use token::{HandleAccess, InodeToken};
+pub use touch::{Touch, TouchKind, TouchedVersion};
 
 /// The version of the wire format. A node refuses a request with another version.
 pub const PROTOCOL_VERSION: u8 = 1;

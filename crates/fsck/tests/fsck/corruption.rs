@@ -141,8 +141,8 @@ fn every_missing_or_truncated_row_is_found() {
         let mut rows = VALID_ROWS.clone();
         rows.rows.remove(key);
         // A displacement is released by time, and no other row refers to it.
-        let is_optional =
-            is_superseded_expiry(key, value) || matches!(RowKey::decode(&key.1), Some(RowKey::Displaced { .. }));
+        let is_optional = is_superseded_expiry(key, value)
+            || matches!(RowKey::decode(&key.1), Some(RowKey::Displaced { .. } | RowKey::Touched { .. }));
         assert_eq!(rows.check_rows().violation_count == 0, is_optional, "{key:?} is missing");
         if !value.is_empty() {
             rows.rows.insert(key.clone(), value.slice(..value.len() - 1));

@@ -26,6 +26,7 @@ use crate::overflow::Selection;
 use crate::retention::DisplacementLog;
 use crate::rows::RowKey;
 use crate::stream::peek_inode;
+use crate::touches::TouchLog;
 use crate::writes::{FileSummary, FileTotals, write_file};
 
 pub(super) async fn plan_operations(items: Vec<RemoteOperations>, pool: &ComputePool) -> Result<Vec<Plan>, JobAborted> {
@@ -64,6 +65,7 @@ pub(super) async fn apply_plans(
         writes.append(output.writes);
         inherited_access.extend(output.inherited_access);
         output.displacements.write_rows(step);
+        output.touches.write_rows(step);
         step.send_all(messages);
         discarded_moves.extend(output.discarded_moves);
     }
@@ -154,6 +156,7 @@ struct Output {
     changed_copies: Vec<Inode>,
     discarded_moves: Vec<DiscardedMove>,
     displacements: DisplacementLog,
+    touches: TouchLog,
     inherited_access: Vec<(Inode, AccessRegister)>,
     /// Empty between records.
     claim_changes: Vec<ClaimChange>,
@@ -171,6 +174,7 @@ impl Output {
             changed_copies,
             discarded_moves,
             displacements,
+            touches: TouchLog::default(),
             inherited_access,
             claim_changes,
         }
@@ -209,8 +213,10 @@ impl Output {
         for operation in operations {
             let Change::File(change) = &operation.change else { continue };
             self.displacements.observe_file_change(&record, operation, change);
+            self.touches.record_endings(&record, operation);
             self.inherited_access.extend(record.list_inherited_access(operation.stamp.timestamp, change));
             record.apply_change(operation.stamp, change);
+            self.touches.record_write(&record, operation);
             has_move |= matches!(change, FileChange::Link { .. });
         }
         if has_move {

@@ -39,7 +39,8 @@ const UNION_ACCESS_RACE: u8 = 35;
 const SUCCESSOR: u8 = 36;
 const DISPLACED: u8 = 40;
 const VACATED_NAME: u8 = 41;
-const LAST_TAG: u8 = VACATED_NAME;
+const TOUCHED: u8 = 42;
+const LAST_TAG: u8 = TOUCHED;
 
 const HEADER: u8 = 0;
 const ENTRY: u8 = 1;
@@ -68,6 +69,7 @@ pub enum RowKey {
     Retained { inode: Inode, timestamp: Timestamp },
     Incomplete { timestamp: Timestamp, inode: Inode },
     Displaced { origin: SiteId, time: u64, serial: u64 },
+    Touched { origin: SiteId, time: u64, serial: u64 },
     SplitRequest(Inode),
     LoggedMove { slot: u64 },
     LoggedMoveCount,
@@ -122,6 +124,9 @@ impl RowKey {
             Self::Displaced { origin, time, serial } => {
                 join_fields([&[DISPLACED], &origin.0.to_be_bytes(), &time.to_be_bytes(), &serial.to_be_bytes()])
             }
+            Self::Touched { origin, time, serial } => {
+                join_fields([&[TOUCHED], &origin.0.to_be_bytes(), &time.to_be_bytes(), &serial.to_be_bytes()])
+            }
             Self::SplitRequest(inode) => encode_prefix(&[SPLIT_REQUEST], *inode, &[]),
             Self::LoggedMove { slot } => join_fields([&[MOVE_LOG], &slot.to_be_bytes()]),
             Self::TokenSecret => join_fields([&[TOKEN_SECRET]]),
@@ -163,6 +168,10 @@ impl RowKey {
             DISPLACED => {
                 let (origin, time) = (SiteId(key.try_get_u16().ok()?), key.try_get_u64().ok()?);
                 return Some(Self::Displaced { origin, time, serial: u64::from_be_bytes(key.try_into().ok()?) });
+            }
+            TOUCHED => {
+                let (origin, time) = (SiteId(key.try_get_u16().ok()?), key.try_get_u64().ok()?);
+                return Some(Self::Touched { origin, time, serial: u64::from_be_bytes(key.try_into().ok()?) });
             }
             INCOMPLETE => {
                 let (timestamp, inode) = key.get(2..)?.split_at_checked(TIMESTAMP_BYTES)?;
@@ -391,9 +400,16 @@ pub(crate) mod ranges {
         KeyRange::new(encode_bound(0), encode_bound(through.saturating_add(1)))
     }
 
+    /// The `Touched` rows of one origin up to a timestamp, or with `None` all of them.
+    pub fn get_touched_range(limit: Option<(SiteId, u64)>) -> KeyRange {
+        let Some((origin, through)) = limit else { return KeyRange::with_prefix([TOUCHED]) };
+        let encode_bound = |time| RowKey::Touched { origin, time, serial: 0 }.encode();
+        KeyRange::new(encode_bound(0), encode_bound(through.saturating_add(1)))
+    }
+
     /// The key ranges of a data shard that hold every row for which [`crate::rows::list_row_manifests`] is not empty.
     pub fn list_manifest_ranges() -> Vec<KeyRange> {
-        [FILE, TOMBSTONE, VERSION, RETAINED, DISPLACED].map(|tag| KeyRange::with_prefix([tag])).into()
+        [FILE, TOMBSTONE, VERSION, RETAINED, DISPLACED, TOUCHED].map(|tag| KeyRange::with_prefix([tag])).into()
     }
 
     /// The rows that only a newer build writes.
@@ -443,6 +459,7 @@ mod tests {
             RowKey::Version { inode, timestamp },
             RowKey::Expiry { changed_at: 9, inode },
             RowKey::Displaced { origin: SiteId(3), time: 9, serial: 4 },
+            RowKey::Touched { origin: SiteId(3), time: 9, serial: 4 },
             RowKey::Retained { inode, timestamp },
             RowKey::Incomplete { timestamp, inode },
         ];

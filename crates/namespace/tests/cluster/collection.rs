@@ -42,7 +42,7 @@ async fn list_rows(cluster: &SimulatedCluster, site: SiteId) -> Vec<Row> {
 async fn list_variable_keys(cluster: &SimulatedCluster, site: SiteId) -> Vec<RowKey> {
     let keys = list_rows(cluster, site).await.into_iter().filter_map(|(key, _)| RowKey::decode(&key));
     keys.filter(|key| !matches!(key, RowKey::LoggedMove { .. } | RowKey::LoggedMoveCount | RowKey::Displaced { .. }))
-        .filter(|key| !matches!(key, RowKey::Successor(_)))
+        .filter(|key| !matches!(key, RowKey::Successor(_) | RowKey::Touched { .. }))
         .filter(|key| !matches!(key, RowKey::Counts | RowKey::Header(Inode::ROOT) | RowKey::Split(Inode::ROOT)))
         .collect()
 }
@@ -57,7 +57,7 @@ pub async fn assert_collected(cluster: &SimulatedCluster) {
     cluster.simulation.sleep(NodeOptions::default().store.retention_time).await;
     for site in cluster.layout.list_sites() {
         let mut keys = list_rows(cluster, site).await.into_iter().filter_map(|(key, _)| RowKey::decode(&key));
-        assert_eq!(keys.find(|key| matches!(key, RowKey::Displaced { .. })), None, "{site:?}");
+        assert_eq!(keys.find(|key| matches!(key, RowKey::Displaced { .. } | RowKey::Touched { .. })), None, "{site:?}");
     }
 }
 

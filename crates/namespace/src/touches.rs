@@ -1,0 +1,173 @@
+//! `Touched` rows: the versions that each other site has written or ended since its oldest recovery point.
+//!
+//! They tell a retirement which files to inspect, and keep those versions' chunks from being collected. Unlike history rows, they
+//! also have a version that starts and ends within one merge. Merges and calls only insert them, and the shard's leader only
+//! deletes them, so they need no lock.
+
+use std::collections::BTreeMap;
+
+use pandofs_chunks::Manifest;
+use pandofs_crdt::{Change, FileChange, FileKind, FileRecord, Location, Operation, Plan, Timestamp, Version};
+use pandofs_protocol::{ShardMap, Touch, TouchKind, TouchedVersion};
+use pandofs_runtime::codec::encode;
+use pandofs_store::{JobStep, Store, Transaction, Write};
+use pandofs_transport::{ShardId, SiteId};
+
+use crate::rows::RowKey;
+
+const ROW_BYTES: usize = 32 << 10;
+/// An estimate for a touch without its name and manifest.
+const FIXED_BYTES: usize = 64;
+
+/// The touches of one merge on one shard, by the origin of their operations.
+#[derive(Default)]
+pub(crate) struct TouchLog(BTreeMap<SiteId, Vec<Touch>>);
+
+impl TouchLog {
+    /// Call before `operation` is applied to `record`.
+    pub fn record_endings(&mut self, record: &FileRecord, operation: &Operation) {
+        let Some(head) = record.get_head_version().filter(|_| record.kind == FileKind::Regular) else { return };
+        if let Change::File(FileChange::Write { observed, .. }) = &operation.change {
+            let observed = observed.iter().filter(|&&timestamp| timestamp != head.timestamp);
+            let versions = observed.filter_map(|&timestamp| record.get_version(timestamp)).chain([head]);
+            for version in versions.filter(|version| version.content.size > 0) {
+                self.add_touch(operation, create_touch(operation, TouchKind::Overwritten, None, record, version));
+            }
+        } else if let Some((kind, location)) = find_removed_name(record, operation)
+            // An empty version matters only if it can be the result of a truncation, which the first one of a file is not.
+            && (head.content.size > 0 || head.copy_inode.is_some())
+        {
+            self.add_touch(operation, create_touch(operation, kind, Some(location), record, head));
+        }
+    }
+
+    /// Call after `operation` was applied to `record`.
+    pub fn record_write(&mut self, record: &FileRecord, operation: &Operation) {
+        if let Change::File(FileChange::Create { content, .. } | FileChange::Write { content, .. }) = &operation.change
+            && record.kind == FileKind::Regular
+            && content.size > 0
+            && Manifest::decode(content.data.clone()).is_ok_and(|manifest| manifest.has_chunks())
+            && let Some(version) = record.get_version(operation.stamp.timestamp)
+        {
+            self.add_touch(operation, create_touch(operation, TouchKind::Written, None, record, version));
+        }
+    }
+
+    fn add_touch(&mut self, operation: &Operation, touch: Touch) {
+        self.0.entry(operation.stamp.timestamp.origin).or_default().push(touch);
+    }
+
+    pub fn write_rows(self, step: &mut JobStep) {
+        for (origin, touches) in self.0 {
+            let mut rest = &touches[..];
+            while !rest.is_empty() {
+                let mut byte_count = 0;
+                let fits_row = |touch: &&Touch| {
+                    let has_space = byte_count < ROW_BYTES;
+                    byte_count += FIXED_BYTES + touch.version.manifest.len();
+                    byte_count += touch.location.as_ref().map_or(0, |location| location.name.len());
+                    has_space
+                };
+                let row;
+                (row, rest) = rest.split_at(rest.iter().take_while(fits_row).count());
+                step.write(create_row(origin, step.generate_timestamp(), row));
+            }
+        }
+    }
+}
+
+/// Records the file over which the local `plan` renames a version whose data may be missing. This node must lead `shard`.
+pub(crate) fn record_local_replacement(
+    store: &Store,
+    shards: ShardMap,
+    shard: ShardId,
+    plan: &Plan,
+    transaction: &mut Transaction,
+) {
+    let find_removal = |expected_kind| {
+        plan.operations.iter().find_map(|operation| {
+            let record = plan.files.iter().find(|update| update.inode == operation.inode)?.before.as_ref()?;
+            let (kind, location) = find_removed_name(record, operation)?;
+            let head = record.get_head_version().filter(|_| record.kind == FileKind::Regular)?;
+            (kind == expected_kind).then_some((operation, location, record, head))
+        })
+    };
+    if let Some((operation, location, record, head)) = find_removal(TouchKind::RenamedOver)
+        && let Some((.., &Version { timestamp: Timestamp { time, origin, .. }, .. })) = find_removal(TouchKind::Renamed)
+        && origin != store.site
+        && time > store.attachments.get_releasable(shard).get(origin)
+    {
+        let touch = create_touch(operation, TouchKind::RenamedOverLocally, Some(location), record, head);
+        // The chunk collector scans shard by shard, so a manifest must stay on its shard.
+        let row = create_row(origin, touch.time, &[Touch { time, ..touch }]);
+        transaction.write(shards.get_home_shard(operation.inode), row);
+    }
+}
+
+fn find_removed_name<'a>(record: &'a FileRecord, operation: &'a Operation) -> Option<(TouchKind, &'a Location)> {
+    match &operation.change {
+        Change::File(FileChange::Unlink { observed, tombstone, .. }) if !observed.is_empty() => {
+            let kind = if is_part_of_rename(operation) { TouchKind::RenamedOver } else { TouchKind::Unlinked };
+            Some((kind, &tombstone.link.location))
+        }
+        Change::File(FileChange::Link { observed, .. }) => {
+            let link = record.links.iter().rfind(|link| observed.contains(&link.timestamp))?;
+            Some((TouchKind::Renamed, &link.location))
+        }
+        _ => None,
+    }
+}
+
+/// Whether `unlink` removes the target of a rename. The link of the other file then touches the directory instead.
+pub(crate) fn is_part_of_rename(unlink: &Operation) -> bool {
+    unlink.list_touched_parents().next().is_none()
+}
+
+fn create_touch(
+    operation: &Operation,
+    kind: TouchKind,
+    removed_name: Option<&Location>,
+    record: &FileRecord,
+    version: &Version,
+) -> Touch {
+    Touch {
+        inode: operation.inode,
+        time: operation.stamp.timestamp.time,
+        kind,
+        location: removed_name.or_else(|| Some(&record.find_first_link()?.location)).cloned(),
+        version: TouchedVersion {
+            timestamp: version.timestamp,
+            manifest: version.content.data.clone(),
+            mtime: version.mtime.value,
+            ownership: record.attributes.ownership.get_value(),
+        },
+    }
+}
+
+/// `serial` must be unique on the shard, among the rows of `origin` with the same time.
+fn create_row(origin: SiteId, serial: u64, touches: &[Touch]) -> Write {
+    let time = touches.iter().map(|touch| touch.time).max().unwrap_or(0);
+    Write::Insert { key: RowKey::Touched { origin, time, serial }.encode(), value: encode(touches) }
+}
+
+#[cfg(test)]
+mod tests {
+    use pandofs_crdt::{FileTime, Inode, Ownership};
+
+    use super::*;
+
+    #[test]
+    fn touched_row_has_its_stored_encoding() {
+        let version = TouchedVersion {
+            timestamp: Timestamp { time: 4, origin: SiteId(5), sequence: 6 },
+            manifest: "m".into(),
+            mtime: FileTime::from_nanoseconds(7_000_000_008),
+            ownership: Ownership { uid: 9, gid: 10, mode: 11 },
+        };
+        let location = Some(Location::new(Inode(3), "f"));
+        let touch = Touch { inode: Inode(1), time: 2, kind: TouchKind::RenamedOver, location, version };
+        let Write::Insert { key, value } = create_row(SiteId(5), 12, &[touch]) else { panic!("expected an insert") };
+        assert_eq!(key[..], [42, 0, 5, 0, 0, 0, 0, 0, 0, 0, 2, 0, 0, 0, 0, 0, 0, 0, 12]);
+        assert_eq!(value[..], [1, 1, 2, 3, 1, 3, 1, b'f', 4, 5, 6, 1, b'm', 14, 8, 9, 10, 11]);
+    }
+}

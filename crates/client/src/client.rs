@@ -81,6 +81,10 @@ impl Client {
         &self.shared.connection.router
     }
 
+    pub fn get_chunk_client(&self) -> &Rc<ChunkClient> {
+        &self.shared.chunks
+    }
+
     pub fn get_runtime(&self) -> &SharedRuntime {
         self.shared.connection.get_runtime()
     }
@@ -91,7 +95,8 @@ impl Client {
         Error::OutcomeUnknown { shard: ShardMap::new(&self.get_router().layout).get_home_shard(inode) }
     }
 
-    pub(crate) async fn send_call(&self, call: Call) -> Result<Reply, Error> {
+    /// Sends a call for which this type has no method. The open files of this client do not see its effect.
+    pub async fn send_call(&self, call: Call) -> Result<Reply, Error> {
         let mut call = self.prepare_call(call, None).await?;
         self.shared.connection.send_call(&mut call).await
     }

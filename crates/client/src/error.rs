@@ -40,6 +40,7 @@ impl Error {
 }
 
 /// Extracts the payload of the expected `Reply` variant.
+#[macro_export]
 macro_rules! expect_reply {
     ($reply:expr, Done) => {
         match $reply {

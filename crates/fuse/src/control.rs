@@ -14,7 +14,8 @@ use std::time::Duration;
 use bytes::Bytes;
 use fuser::{Errno, FileHandle};
 use futures_util::future::try_join;
-use pandofs_client::{ChangeToken, Conflict, IncompleteFile, Inode};
+use pandofs_admin::{AdminClient, IncompleteFile};
+use pandofs_client::{ChangeToken, Conflict, Inode};
 use pandofs_progress::{SyncError, format_site_name, get_site_names, get_site_position, wait_for_replication};
 use pandofs_runtime::codec::{decode, encode};
 use pandofs_transport::SiteId;
@@ -196,7 +197,9 @@ impl Context {
             }
             Command::ReadOpenedVersion { offset } => {
                 let version = directory?.opened_version.borrow().clone().ok_or(Errno::EBADF)?;
-                encode(&self.client.read_earlier_version(&version, offset, VERSION_READ_BYTES).await?)
+                encode(
+                    &AdminClient::new(&self.client).read_earlier_version(&version, offset, VERSION_READ_BYTES).await?,
+                )
             }
             Command::WaitForReplication { site_names, timeout } => {
                 self.client.sync_earlier_edits().await?;
@@ -212,8 +215,10 @@ impl Context {
     }
 
     async fn list_incomplete_files(&self, directory: Inode) -> Result<Vec<IncompleteEntry>, Failure> {
-        let (files, site_names) =
-            (self.client.list_incomplete_files(directory).await?, self.client.list_site_names().await?);
+        let (files, site_names) = (
+            AdminClient::new(&self.client).list_incomplete_files(directory).await?,
+            AdminClient::new(&self.client).list_site_names().await?,
+        );
         let describe_file = |file: IncompleteFile| IncompleteEntry {
             relative_path: file.get_path(directory),
             size: file.size,
@@ -227,10 +232,10 @@ impl Context {
         directory: &OpenDirectory,
         name: &[u8],
     ) -> Result<LastCompleteVersion, Failure> {
-        let Some(file) = self.client.get_incomplete_file(directory.inode, name).await? else {
+        let Some(file) = AdminClient::new(&self.client).get_incomplete_file(directory.inode, name).await? else {
             return Ok(LastCompleteVersion::Current);
         };
-        let Some(version) = self.client.find_last_complete_version(&file).await? else {
+        let Some(version) = AdminClient::new(&self.client).find_last_complete_version(&file).await? else {
             return Ok(LastCompleteVersion::Absent);
         };
         let reply = LastCompleteVersion::Earlier { size: version.get_size(), mtime_seconds: version.mtime.seconds };

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use pandofs_client::recover_lost_files;
+use pandofs_admin::recover_lost_files;
 use pandofs_progress::{SitePosition, get_site_position, retire_sites};
 use pandofs_runtime::probe;
 use pandofs_server::SimulatedCluster;

@@ -3,32 +3,15 @@
 use std::time::Duration;
 
 use futures_util::future::{Either, join_all, select};
+use pandofs_admin::AdminClient;
 use pandofs_chunks::ChunkError;
 use pandofs_client::{Client, Credentials, Error, Inode, OpenOptions};
 use pandofs_progress::get_site_progress;
-use pandofs_runtime::disk::Disk;
 use pandofs_transport::{NodeId, SiteId};
 
-use crate::fixture::{AUSTIN, Fixture, MUNICH, open_path, read_whole_file, rename_path, run_test};
+use crate::fixture::{AUSTIN, COLLECTION_TIME, MUNICH, open_path, read_whole_file, rename_path, run_test};
 
 const MIB: usize = 1 << 20;
-/// Several rounds, and the purge of a tombstone.
-const COLLECTION_TIME: Duration = Duration::from_secs(70);
-
-impl Fixture {
-    pub fn generate_bytes(&self, length: usize) -> Vec<u8> {
-        let generate_word = |_| self.cluster.simulation.generate_random_below(u64::MAX).to_be_bytes();
-        (0..length / 8).flat_map(generate_word).collect()
-    }
-
-    /// The whole MiB on the chunk disk of each node of `site`, after several rounds.
-    pub async fn measure_collected_mib(&self, site: SiteId) -> Vec<u64> {
-        self.cluster.simulation.sleep(COLLECTION_TIME).await;
-        let usages =
-            self.cluster.layout.list_nodes(site).map(|node| self.cluster.get_storage(node).chunks.disk.get_usage());
-        usages.map(Result::unwrap).map(|usage| (usage.total_bytes - usage.available_bytes) >> 20).collect()
-    }
-}
 
 #[test]
 fn overwritten_and_deleted_data_is_freed_once_it_is_closed() {
@@ -217,7 +200,7 @@ fn data_that_no_site_holds_stays_reported_until_its_file_is_deleted() {
         assert_eq!(munich.read_file(b"lost").await, Err(Error::Content(ChunkError::Unavailable)));
         assert!(get_lag().await.data_bytes >= 33 << 20);
         for client in [&austin, &munich] {
-            let files = client.list_incomplete_files(Inode::ROOT).await.unwrap();
+            let files = AdminClient::new(client).list_incomplete_files(Inode::ROOT).await.unwrap();
             assert_eq!(
                 Vec::from_iter(files.iter().map(|file| file.inode)),
                 [client.resolve_path(b"lost").await.unwrap()]

@@ -7,17 +7,12 @@ use pandofs_client::{Client, Inode, OpenOptions};
 use pandofs_progress::get_site_progress;
 use pandofs_runtime_sim::LinkConditions;
 
-use crate::fixture::{AUSTIN, Fixture, MUNICH, generate_content, open_path, rename_path, run_test};
+use crate::fixture::{AUSTIN, MUNICH, generate_content, get_received_bytes, open_path, rename_path, run_test};
 
 const VERSION_BYTES: usize = 8192;
 const WAN: LinkConditions = LinkConditions::with_delay(Duration::from_millis(125), Duration::ZERO);
 
 /// Per replica.
-pub async fn get_received_bytes(fixture: &Fixture) -> u64 {
-    let node = fixture.cluster.layout.list_nodes(MUNICH).next().unwrap();
-    fixture.create_chunk_client(MUNICH).get_node_status(node).await.unwrap().counters.written_bytes
-}
-
 fn generate_version(index: usize) -> Vec<u8> {
     format!("{index:07}\n").repeat(VERSION_BYTES / 8).into_bytes()
 }

@@ -1,16 +1,20 @@
 //! A simulated cluster, and the steps that the tests share.
 
 use std::rc::Rc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use pandofs_chunks::ChunkClient;
 use pandofs_client::{Client, Credentials, File, Inode, OpenOptions, Rename};
+use pandofs_runtime::disk::Disk;
 use pandofs_runtime_sim::Simulation;
 use pandofs_server::{NodeOptions, SimulatedCluster};
 use pandofs_transport::{Layout, SiteId};
 
 pub const AUSTIN: SiteId = SiteId(0);
 pub const MUNICH: SiteId = SiteId(1);
+/// Several rounds, and the purge of a tombstone.
+pub const COLLECTION_TIME: Duration = Duration::from_secs(70);
 const DATA_SHARD_COUNT: u16 = 4;
 
 pub struct Fixture {
@@ -34,6 +38,19 @@ pub fn run_test_with_sites(seed: u64, site_names: &[&str], options: NodeOptions,
 }
 
 impl Fixture {
+    pub fn generate_bytes(&self, length: usize) -> Vec<u8> {
+        let generate_word = |_| self.cluster.simulation.generate_random_below(u64::MAX).to_be_bytes();
+        (0..length / 8).flat_map(generate_word).collect()
+    }
+
+    /// The whole MiB on the chunk disk of each node of `site`, after several rounds.
+    pub async fn measure_collected_mib(&self, site: SiteId) -> Vec<u64> {
+        self.cluster.simulation.sleep(COLLECTION_TIME).await;
+        let usages =
+            self.cluster.layout.list_nodes(site).map(|node| self.cluster.get_storage(node).chunks.disk.get_usage());
+        usages.map(Result::unwrap).map(|usage| (usage.total_bytes - usage.available_bytes) >> 20).collect()
+    }
+
     pub fn create_client(&self, site: SiteId) -> Client {
         Client::new(self.cluster.create_client_router(site, true), site, Credentials::ROOT)
     }
@@ -92,4 +109,10 @@ pub async fn rename_path(client: &Client, source: &str, target: &str) {
 /// Bytes in which no two nearby blocks are equal.
 pub fn generate_content(length: usize) -> Vec<u8> {
     (0..length as u64).map(|index| (index.wrapping_mul(0x9E37_79B9_7F4A_7C15) >> 56) as u8).collect()
+}
+
+/// The chunk bytes that one node of Munich has written.
+pub async fn get_received_bytes(fixture: &Fixture) -> u64 {
+    let node = fixture.cluster.layout.list_nodes(MUNICH).next().unwrap();
+    fixture.create_chunk_client(MUNICH).get_node_status(node).await.unwrap().counters.written_bytes
 }

@@ -7,7 +7,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, anyhow, ensure};
 use clap::Args;
 use indicatif::HumanBytes;
-use pandofs_client::{LostFile, RecoveryError, recover_lost_files};
+use pandofs_admin::{LostFile, RecoveryError, recover_lost_files};
 use pandofs_progress::SyncError;
 use pandofs_progress::{SITE_QUERY_TIMEOUT, list_active_sites, retire_sites};
 use pandofs_runtime_host::{Identity, run_with_router};

@@ -6,7 +6,8 @@
 use std::time::Duration;
 
 use futures_util::future::join_all;
-use pandofs_client::{Client, Error, Inode, LostFile, Rename};
+use pandofs_admin::LostFile;
+use pandofs_client::{Client, Error, Inode, Rename};
 use pandofs_runtime::probe;
 use pandofs_runtime_sim::Simulation;
 

@@ -9,16 +9,17 @@ use std::collections::{BTreeMap, BTreeSet};
 use bytes::Bytes;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use pandofs_chunks::Manifest;
+use pandofs_client::{AttributeChanges, Error, FileKind, Inode};
 use pandofs_progress::Retirement;
 use pandofs_protocol::limits::MAX_DIRECTORY_DEPTH;
 use pandofs_protocol::{DisplacedVersion, DisplacementFilter, Location, OpenFile, Ownership};
 use pandofs_transport::SiteId;
 
+use crate::AdminClient;
 use crate::displacements::{DirectoryPath, History, ignore_inaccessible};
 use crate::fallback::Fallback;
 use crate::incomplete_files::{IncompleteFile, join_path};
 use crate::lost_files::{FILE_CONCURRENCY, RecoveryError, list_serial_names};
-use crate::{AccessMask, AttributeChanges, Client, Error, FileKind, Inode};
 
 /// The former directories may have been private.
 const DIRECTORY_MODE: u16 = 0o700;
@@ -31,7 +32,7 @@ struct Candidate<'a> {
     precedes_loss: bool,
 }
 
-impl Client {
+impl AdminClient {
     fn get_lost_and_found_name(&self, site: SiteId) -> String {
         format!("lost+found-{}", self.get_router().layout.get_site_name(site))
     }
@@ -51,7 +52,7 @@ impl Client {
         &Retirement { site, .. }: &Retirement,
         files: &[IncompleteFile],
         fallbacks: &[Fallback],
-        site_clients: &[Client],
+        site_clients: &[AdminClient],
         includes_displaced: bool,
     ) -> Result<(), RecoveryError> {
         let mut history = History::default();
@@ -118,17 +119,18 @@ impl Client {
         &self,
         site: SiteId,
         history: &History,
-        site_clients: &[Client],
+        site_clients: &[AdminClient],
     ) -> Result<Vec<u64>, Error> {
-        let (mut displaced, holders) = (History::default(), Vec::from_iter(site_clients.iter().map(Client::get_site)));
+        let (mut displaced, holders) =
+            (History::default(), Vec::from_iter(site_clients.iter().map(|client| client.get_site())));
         displaced.load(site_clients, DisplacementFilter { origins: holders.clone(), ..Default::default() }).await?;
         let manifests = history.versions.keys().flat_map(|&inode| history.list_versions([inode]));
         let manifests = BTreeSet::from_iter(manifests.map(|(version, _)| &version.manifest));
         let check_version = async |(inode, version): (Inode, &DisplacedVersion)| {
-            if !self.shared.chunks.is_content_lost(&Manifest::decode(version.manifest.clone())?, &holders).await? {
+            if !self.get_chunk_client().is_content_lost(&Manifest::decode(version.manifest.clone())?, &holders).await? {
                 return Ok(None);
             }
-            let current = ignore_inaccessible(self.fetch_file(inode, AccessMask::READ, false).await)?;
+            let current = ignore_inaccessible(self.fetch_file(inode).await)?;
             let is_restored = current.is_some_and(|OpenFile { attributes, content, .. }| {
                 attributes.link_count > 0
                     && content.version != version.timestamp
@@ -151,7 +153,7 @@ impl Client {
         &self,
         history: &'a History,
         mut loss_times: BTreeSet<u64>,
-        site_clients: &[Client],
+        site_clients: &[AdminClient],
     ) -> Result<Vec<Candidate<'a>>, Error> {
         let mut candidates = Vec::new();
         for &inode in history.versions.keys() {
@@ -164,9 +166,11 @@ impl Client {
             }));
         }
         candidates.sort_by_key(|candidate| Reverse(candidate.displaced_at));
-        let holders = Vec::from_iter(site_clients.iter().map(Client::get_site));
+        let holders = Vec::from_iter(site_clients.iter().map(|client| client.get_site()));
         let is_lost = async |candidate: &Candidate| {
-            self.shared.chunks.is_content_lost(&Manifest::decode(candidate.version.manifest.clone())?, &holders).await
+            self.get_chunk_client()
+                .is_content_lost(&Manifest::decode(candidate.version.manifest.clone())?, &holders)
+                .await
         };
         let are_lost: Vec<_> = stream::iter(&candidates).map(is_lost).buffered(FILE_CONCURRENCY).try_collect().await?;
         let mut complete = Vec::new();
@@ -196,7 +200,7 @@ impl Client {
         let &Candidate { inode, version, displaced_at, .. } = candidate;
         let mut current = None;
         if restored.is_none() {
-            let file = ignore_inaccessible(self.fetch_file(inode, AccessMask::READ, false).await)?;
+            let file = ignore_inaccessible(self.fetch_file(inode).await)?;
             let file = file.filter(|file| file.attributes.link_count > 0);
             current = file.map(|file| Manifest::decode(file.content.manifest)).transpose()?;
         }

@@ -6,12 +6,13 @@ use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
+use pandofs_client::{Error, FileKind, Inode, NamespaceError, PathComponent};
 use pandofs_protocol::{DisplacedVersion, Location, Ownership, is_directory_inode};
 use pandofs_transport::SiteId;
 
+use crate::AdminClient;
 use crate::displacements::{Departure, DirectoryPath, History, PRESENT, ignore_inaccessible};
 use crate::incomplete_files::IncompleteFile;
-use crate::{AccessMask, Client, Error, FileKind, Inode, NamespaceError, PathComponent};
 
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Occupant {
@@ -72,12 +73,12 @@ fn list_paths(file: &IncompleteFile, history: &History) -> Vec<FilePath> {
     paths
 }
 
-impl Client {
+impl AdminClient {
     /// Loads what concerns `files`. `site_clients` are at the sites whose displacements are read.
     pub(crate) async fn load_history(
         &self,
         files: &[IncompleteFile],
-        site_clients: &[Client],
+        site_clients: &[AdminClient],
     ) -> Result<History, Error> {
         let mut history = self.load_moves(files, site_clients).await?;
         let paths = Vec::from_iter(files.iter().map(|file| list_paths(file, &history)));
@@ -113,7 +114,7 @@ impl Client {
     }
 
     /// Loads the displacements of `files`, and of every directory that has been above one.
-    async fn load_moves(&self, files: &[IncompleteFile], site_clients: &[Client]) -> Result<History, Error> {
+    async fn load_moves(&self, files: &[IncompleteFile], site_clients: &[AdminClient]) -> Result<History, Error> {
         let (mut history, mut loaded) = (History::default(), BTreeSet::new());
         files.iter().for_each(|file| history.add_path(&file.ancestors));
         loop {
@@ -224,7 +225,7 @@ impl Client {
             let is_other_file = |&inode: &Inode| inode != file.inode && !is_directory_inode(inode);
             let remaining = self.find_remaining_entry(directory, directory_until, name).await?.filter(is_other_file);
             if let Some(inode) = remaining
-                && let Some(current) = ignore_inaccessible(self.fetch_file(inode, AccessMask::READ, false).await)?
+                && let Some(current) = ignore_inaccessible(self.fetch_file(inode).await)?
             {
                 let (attributes, content) = (current.attributes, current.content);
                 let ownership = Ownership { uid: attributes.uid, gid: attributes.gid, mode: attributes.mode.into() };

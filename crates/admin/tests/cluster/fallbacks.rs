@@ -6,9 +6,8 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures_util::future::{OptionFuture, join_all};
-use pandofs_client::{
-    AttributeChanges, Client, Credentials, FileKind, Inode, LostFile, OpenOptions, RecoveryError, recover_lost_files,
-};
+use pandofs_admin::{AdminClient, LostFile, RecoveryError, recover_lost_files};
+use pandofs_client::{AttributeChanges, Client, Credentials, FileKind, Inode, OpenOptions};
 use pandofs_fsck::check_cluster;
 use pandofs_progress::retire_sites;
 use pandofs_protocol::{Call, DisplacementFilter, Reply, Request, Response, XattrMode};
@@ -121,17 +120,20 @@ async fn check_updates(fixture: &Fixture, scripts: &[&str], old_content: impl Fn
 
     for (index, script) in scripts.iter().enumerate() {
         let directory = reader.resolve_path(format!("{index}/d").as_bytes()).await.unwrap();
-        let files = reader.list_incomplete_files(directory).await.unwrap();
+        let files = AdminClient::new(&reader).list_incomplete_files(directory).await.unwrap();
         assert_eq!(Vec::from_iter(files.iter().map(|file| file.get_path(Inode::ROOT))), [get_path(index)], "{script}");
-        let version = reader.find_last_complete_version(&files[0]).await.unwrap().expect(script);
-        assert!(reader.read_earlier_version(&version, 0, 1 << 20).await.unwrap() == old_content(index), "{script}");
+        let version = AdminClient::new(&reader).find_last_complete_version(&files[0]).await.unwrap().expect(script);
+        assert!(
+            AdminClient::new(&reader).read_earlier_version(&version, 0, 1 << 20).await.unwrap() == old_content(index),
+            "{script}"
+        );
     }
     let lost_files = retire_munich(fixture).await;
     assert!(lost_files.iter().all(|file| file.alternative_paths.is_empty()), "{lost_files:?}");
     for (index, script) in scripts.iter().enumerate() {
         assert!(reader.read_file(get_path(index).as_bytes()).await.unwrap() == old_content(index), "{script}");
     }
-    assert_eq!(reader.list_incomplete_files(Inode::ROOT).await.unwrap(), []);
+    assert_eq!(AdminClient::new(&reader).list_incomplete_files(Inode::ROOT).await.unwrap(), []);
 }
 
 #[test]
@@ -173,9 +175,9 @@ async fn check_moves(fixture: &Fixture, updates: &[&str], mover: SiteId) {
         let path = format!("{index}/{path}");
         let user = reader.with_credentials(Credentials::new(1, 1, Vec::new()));
         let (parent, name) = user.resolve_parent(path.as_bytes()).await.unwrap();
-        let file = user.get_incomplete_file(parent, name).await.unwrap().unwrap();
+        let file = AdminClient::new(&user).get_incomplete_file(parent, name).await.unwrap().unwrap();
         let client = if case.0.contains("mkdir") { &reader } else { &user };
-        assert!(client.find_last_complete_version(&file).await.unwrap().is_some(), "{case:?}");
+        assert!(AdminClient::new(client).find_last_complete_version(&file).await.unwrap().is_some(), "{case:?}");
     }
     retire_munich(fixture).await;
     for (index, case @ (_, (_, path))) in &cases {
@@ -367,9 +369,12 @@ fn a_rename_at_a_survivor_of_a_file_that_is_lost_falls_back() {
         rename_path(&renamer, "tmp", "f").await;
         fixture.cluster.simulation.sleep(COLLECTION_TIME).await;
 
-        let file = reader.get_incomplete_file(Inode::ROOT, b"f").await.unwrap().unwrap();
-        let version = reader.find_last_complete_version(&file).await.unwrap().unwrap();
-        assert!(reader.read_earlier_version(&version, 0, 1 << 20).await.unwrap() == generate_content("old"));
+        let file = AdminClient::new(&reader).get_incomplete_file(Inode::ROOT, b"f").await.unwrap().unwrap();
+        let version = AdminClient::new(&reader).find_last_complete_version(&file).await.unwrap().unwrap();
+        assert!(
+            AdminClient::new(&reader).read_earlier_version(&version, 0, 1 << 20).await.unwrap()
+                == generate_content("old")
+        );
     });
 }
 
@@ -524,8 +529,8 @@ fn old_content_is_not_revealed_to_the_owner_of_its_replacement() {
 
         for (uid, is_readable) in [(1, true), (2, false)] {
             let user = reader.with_credentials(Credentials::new(uid, uid, Vec::new()));
-            let file = user.get_incomplete_file(Inode::ROOT, b"f").await.unwrap().unwrap();
-            assert_eq!(user.find_last_complete_version(&file).await.unwrap().is_some(), is_readable);
+            let file = AdminClient::new(&user).get_incomplete_file(Inode::ROOT, b"f").await.unwrap().unwrap();
+            assert_eq!(AdminClient::new(&user).find_last_complete_version(&file).await.unwrap().is_some(), is_readable);
         }
         retire_munich(&fixture).await;
         let attributes = reader.lookup(Inode::ROOT, b"f").await.unwrap();
@@ -666,8 +671,12 @@ fn content_from_another_directory_returns_only_to_its_owner() {
             run_script(&fixture, &writer, &index.to_string(), &format!("{script}; sleep 2")).await;
             let path = format!("{index}/{path}");
             let (parent, name) = user.resolve_parent(path.as_bytes()).await.unwrap();
-            let file = user.get_incomplete_file(parent, name).await.unwrap().unwrap();
-            assert_eq!(user.find_last_complete_version(&file).await.unwrap().is_some(), mode == 0o644, "{script}");
+            let file = AdminClient::new(&user).get_incomplete_file(parent, name).await.unwrap().unwrap();
+            assert_eq!(
+                AdminClient::new(&user).find_last_complete_version(&file).await.unwrap().is_some(),
+                mode == 0o644,
+                "{script}"
+            );
         }
         retire_munich(&fixture).await;
         for (index, (script, path, mode)) in cases.into_iter().enumerate() {
@@ -689,8 +698,8 @@ fn a_restriction_that_races_the_rename_of_a_former_file_is_kept() {
         run_script(&fixture, &reader, "", "mv f old; sleep 3; truncate f; sleep 3").await;
         run_script(&fixture, &writer, "", "write f; sleep 3").await;
         let user = reader.with_credentials(Credentials::new(1, 1, Vec::new()));
-        let file = user.get_incomplete_file(Inode::ROOT, b"f").await.unwrap().unwrap();
-        assert!(user.find_last_complete_version(&file).await.unwrap().is_none());
+        let file = AdminClient::new(&user).get_incomplete_file(Inode::ROOT, b"f").await.unwrap().unwrap();
+        assert!(AdminClient::new(&user).find_last_complete_version(&file).await.unwrap().is_none());
         retire_munich(&fixture).await;
         let attributes = reader.lookup(Inode::ROOT, b"f").await.unwrap();
         assert_eq!((attributes.size, attributes.mode), (16_000, 0o600));
@@ -715,8 +724,8 @@ fn a_restriction_of_a_former_file_outlasts_its_purge() {
             run_script(&fixture, &reader, "", &format!("{concurrent_script}; sleep 2; {later_script}; sleep 20")).await;
             run_script(&fixture, &writer, "", "write f; sleep 90").await;
             let user = reader.with_credentials(Credentials::new(1, 1, Vec::new()));
-            let file = user.get_incomplete_file(Inode::ROOT, b"f").await.unwrap().unwrap();
-            let is_recoverable = user.find_last_complete_version(&file).await.unwrap().is_some();
+            let file = AdminClient::new(&user).get_incomplete_file(Inode::ROOT, b"f").await.unwrap().unwrap();
+            let is_recoverable = AdminClient::new(&user).find_last_complete_version(&file).await.unwrap().is_some();
             assert_eq!(is_recoverable, expected_mode == 0o644, "{remote_script}");
             retire_munich(&fixture).await;
             let attributes = reader.lookup(Inode::ROOT, b"f").await.unwrap();

@@ -6,13 +6,13 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use bytes::Bytes;
+use pandofs_client::{AttributeChanges, Attributes, Error, FileKind, Inode, NamespaceError, expect_reply};
 use pandofs_protocol::{Call, CommitOutcome, DisplacedVersion, Location, NewContent, Rename, XattrMode};
 
+use crate::AdminClient;
 use crate::displacements::ignore_inaccessible;
-use crate::error::expect_reply;
 use crate::incomplete_files::{IncompleteFile, join_path};
 use crate::lost_files::{LostFile, append_suffix};
-use crate::{AttributeChanges, Attributes, Client, Error, FileKind, Inode, NamespaceError};
 
 const LEASE_POLL_INTERVAL: Duration = Duration::from_millis(500);
 /// How long a call that has resolved a name before its transfer is expected to take.
@@ -53,7 +53,7 @@ impl Transfer {
 }
 
 impl IncompleteFile {
-    /// The only link of this inode after [`Client::transfer_links`]. The temporary names of a transfer are beside it, and
+    /// The only link of this inode after [`AdminClient::transfer_links`]. The temporary names of a transfer are beside it, and
     /// stay there if a user moves the file before the transfer has ended.
     pub(crate) fn get_lost_link(&self) -> Location {
         let suffix = self.get_lost_suffix();
@@ -82,7 +82,7 @@ impl IncompleteFile {
     }
 }
 
-impl Client {
+impl AdminClient {
     /// Whether a client of this site has `inode` open.
     pub(crate) async fn has_open_handles(&self, inode: Inode) -> Result<bool, Error> {
         loop {

@@ -6,13 +6,13 @@ use std::collections::{BTreeMap, BTreeSet};
 use bytes::Bytes;
 use futures_util::future::try_join_all;
 use pandofs_chunks::Manifest;
+use pandofs_client::{Error, Inode, NamespaceError, PathComponent, expect_reply};
 use pandofs_protocol::{Call, DisplacedVersion, Displacement, DisplacementFilter, Location};
 use pandofs_transport::SiteId;
 
-use crate::error::expect_reply;
+use crate::AdminClient;
 use crate::incomplete_files::IncompleteFile;
 use crate::occupants::Occupant;
-use crate::{Client, Error, Inode, NamespaceError, PathComponent};
 
 /// The names or inodes of one request.
 const MAX_FILTER_LENGTH: usize = 4096;
@@ -154,14 +154,14 @@ impl History {
         versions
     }
 
-    pub async fn load_inodes(&mut self, site_clients: &[Client], inodes: &[Inode]) -> Result<(), Error> {
+    pub async fn load_inodes(&mut self, site_clients: &[AdminClient], inodes: &[Inode]) -> Result<(), Error> {
         for inodes in inodes.chunks(MAX_FILTER_LENGTH) {
             self.load(site_clients, DisplacementFilter { inodes: inodes.into(), ..Default::default() }).await?;
         }
         Ok(())
     }
 
-    pub async fn load_names(&mut self, site_clients: &[Client], names: &[Bytes]) -> Result<(), Error> {
+    pub async fn load_names(&mut self, site_clients: &[AdminClient], names: &[Bytes]) -> Result<(), Error> {
         for names in names.chunks(MAX_FILTER_LENGTH) {
             self.load(site_clients, DisplacementFilter { names: names.into(), ..Default::default() }).await?;
         }
@@ -169,8 +169,8 @@ impl History {
     }
 
     /// Adds what `filter` selects at the site of each of `site_clients`.
-    pub async fn load(&mut self, site_clients: &[Client], filter: DisplacementFilter) -> Result<(), Error> {
-        let load_shard = async |(client, shard): (&Client, _)| {
+    pub async fn load(&mut self, site_clients: &[AdminClient], filter: DisplacementFilter) -> Result<(), Error> {
+        let load_shard = async |(client, shard): (&AdminClient, _)| {
             let (mut displacements, mut next_cursor) = (Vec::new(), Some(Bytes::new()));
             while let Some(cursor) = next_cursor {
                 let call = Call::ListDisplacements { shard, filter: filter.clone(), cursor };
@@ -192,7 +192,7 @@ impl History {
     /// Loads the present paths of `directories`, and of each directory that a loaded departure has left.
     pub async fn load_placements(
         &mut self,
-        client: &Client,
+        client: &AdminClient,
         directories: impl IntoIterator<Item = Inode>,
     ) -> Result<(), Error> {
         let parents = self.former_inodes.keys().map(|location| location.parent);

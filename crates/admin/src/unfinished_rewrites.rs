@@ -5,25 +5,26 @@ use std::mem;
 
 use bytes::Bytes;
 use pandofs_chunks::Manifest;
+use pandofs_client::{Error, FileKind, Inode};
 use pandofs_protocol::{DisplacedVersion, DisplacementFilter, is_directory_inode};
 
+use crate::AdminClient;
 use crate::displacements::{Departure, History, ignore_inaccessible};
-use crate::{AccessMask, Client, Error, FileKind, Inode};
 
-impl Client {
+impl AdminClient {
     /// What the sites of `site_clients` have displaced themselves, and what any site has displaced from a name in a former
     /// path of `inodes`.
     pub(crate) async fn load_successor_history(
         &self,
         inodes: impl Iterator<Item = Inode>,
         history: &History,
-        site_clients: &[Client],
+        site_clients: &[AdminClient],
     ) -> Result<SuccessorHistory, Error> {
         let paths = inodes.flat_map(|inode| list_former_paths(inode, history));
         let names = BTreeSet::from_iter(paths.flat_map(|path| path.names));
         let mut result = SuccessorHistory::default();
         result.by_name.load_names(site_clients, &Vec::from_iter(names)).await?;
-        let origins = site_clients.iter().map(Client::get_site).collect();
+        let origins = site_clients.iter().map(|client| client.get_site()).collect();
         result.by_survivors.load(site_clients, DisplacementFilter { origins, ..Default::default() }).await?;
         Ok(result)
     }
@@ -46,7 +47,7 @@ impl Client {
             Manifest::decode(manifest.clone()).is_ok_and(|manifest| manifest.get_allocated_bytes() < byte_count)
         };
         for successor in successors.into_iter().filter(|&each| !is_directory_inode(each)) {
-            let file = ignore_inaccessible(self.fetch_file(successor, AccessMask::READ, false).await)?;
+            let file = ignore_inaccessible(self.fetch_file(successor).await)?;
             let is_deleted = file.as_ref().is_none_or(|file| file.attributes.link_count == 0);
             let mut displaced = successor_history.by_survivors.versions.get(&successor).into_iter().flatten();
             if file.is_some_and(|file| file.attributes.kind == FileKind::Regular && is_smaller(&file.content.manifest))

@@ -9,13 +9,14 @@ use std::time::Duration;
 use futures_util::future::OptionFuture;
 use futures_util::{Stream, StreamExt, TryStreamExt, stream};
 use pandofs_chunks::Manifest;
+use pandofs_client::Error;
 use pandofs_protocol::DisplacedVersion;
 use pandofs_transport::SiteId;
 
+use crate::AdminClient;
 use crate::displacements::History;
 use crate::incomplete_files::IncompleteFile;
 use crate::occupants::Occupant;
-use crate::{Client, Error};
 
 const PROBE_CONCURRENCY: usize = 32;
 /// A mount commits the output of a running program at least every 5 s, so an older version was a result of its own.
@@ -96,7 +97,7 @@ enum Fragment {
     Probable,
 }
 
-impl Client {
+impl AdminClient {
     /// Considers the versions that one of `holders` has in full. Those without data are passed over, because a truncation
     /// is usually the first step of the write that is incomplete.
     pub(crate) async fn find_fallback(
@@ -195,7 +196,7 @@ impl Client {
     pub(crate) async fn is_earlier_stage(&self, earlier: &Manifest, later: &Manifest) -> Result<bool, Error> {
         let size = earlier.get_size();
         let has_grown = (size, earlier.get_allocated_bytes()) < (later.get_size(), later.get_allocated_bytes());
-        Ok(has_grown && self.shared.chunks.contains_content(later, earlier).await?)
+        Ok(has_grown && self.get_chunk_client().contains_content(later, earlier).await?)
     }
 
     /// Each candidate has the fields of a [`CompleteVersion`].
@@ -206,7 +207,7 @@ impl Client {
     ) -> impl Stream<Item = Result<CompleteVersion, Error>> + 'a {
         let check_version = move |(version, former_occupant, is_relocated): (&'a DisplacedVersion, _, _)| async move {
             let manifest = Manifest::decode(version.manifest.clone())?;
-            let is_lost = self.shared.chunks.is_content_lost(&manifest, holders).await?;
+            let is_lost = self.get_chunk_client().is_content_lost(&manifest, holders).await?;
             Ok((!is_lost).then(|| CompleteVersion {
                 version: version.clone(),
                 manifest,
@@ -214,7 +215,7 @@ impl Client {
                 is_relocated,
             }))
         };
-        let user = &self.credentials;
+        let user = self.get_credentials();
         let candidates = candidates.filter(move |(version, _, is_relocated)| {
             !is_relocated || user.is_root() || user.uid == version.ownership.uid
         });

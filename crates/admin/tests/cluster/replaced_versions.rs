@@ -6,14 +6,15 @@ use std::pin::pin;
 use std::time::Duration;
 
 use futures_util::future::{Either, join, join_all, select};
-use pandofs_client::{Client, Inode, OpenOptions, recover_lost_files};
+use pandofs_admin::recover_lost_files;
+use pandofs_client::{Client, Inode, OpenOptions};
 use pandofs_progress::{get_site_position, get_site_progress, retire_sites, wait_for_merges, wait_for_replication};
 use pandofs_server::import_added_site;
 use pandofs_transport::SiteId;
 
-use crate::fetching::get_received_bytes;
 use crate::fixture::{
-    AUSTIN, Fixture, MUNICH, list_names, open_path, read_whole_file, rename_path, run_test, run_test_with_sites,
+    AUSTIN, Fixture, MUNICH, get_received_bytes, list_names, open_path, read_whole_file, rename_path, run_test,
+    run_test_with_sites,
 };
 
 const SYDNEY: SiteId = SiteId(2);

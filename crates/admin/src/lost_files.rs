@@ -11,6 +11,10 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use pandofs_chunks::Manifest;
+use pandofs_client::{
+    AccessMask, AttributeChanges, Attributes, Credentials, Error, FileTime, Inode, NamespaceError, TimeUpdate,
+    expect_reply,
+};
 use pandofs_progress::{
     Retirement, SITE_QUERY_TIMEOUT, SitePosition, SyncError, confirm_recovery, get_site_position, list_active_sites,
     wait_for_fetches, wait_for_merges,
@@ -22,14 +26,11 @@ use pandofs_protocol::{
 use pandofs_transport::{ShardRouter, SiteId};
 use pandofs_types::VersionVector;
 
+use crate::AdminClient;
 use crate::displacements::ignore_inaccessible;
-use crate::error::expect_reply;
 use crate::fallback::{CompleteVersion, Fallback};
 use crate::incomplete_files::{IncompleteFile, SubtreePaths, join_path};
 use crate::replacement::Transfer;
-use crate::{
-    AccessMask, AttributeChanges, Attributes, Client, Credentials, Error, FileTime, Inode, NamespaceError, TimeUpdate,
-};
 
 pub(crate) const FILE_CONCURRENCY: usize = 32;
 /// The files whose fallbacks are looked up together.
@@ -90,7 +91,7 @@ pub async fn recover_lost_files(
     let deadline = router.runtime.get_monotonic_time().saturating_add(timeout);
     let mut survivors = list_active_sites(router, SITE_QUERY_TIMEOUT).await;
     survivors.retain(|&site| retirements.iter().all(|retirement| retirement.site != site));
-    let client = Client::new(router.clone(), *survivors.first().ok_or(RecoveryError::NoSurvivor)?, Credentials::ROOT);
+    let client = AdminClient::connect_as_root(router, *survivors.first().ok_or(RecoveryError::NoSurvivor)?);
     let progress = RecoveryProgress::default();
     // A later round finds the lost versions that survivors had meanwhile moved to other files.
     // A shorter wait would never end while the survivors lag behind each other by more than that.
@@ -128,7 +129,7 @@ async fn check_positions(
     Ok(())
 }
 
-impl Client {
+impl AdminClient {
     async fn restore_files(
         &self,
         survivors: &[SiteId],
@@ -138,8 +139,7 @@ impl Client {
         report: impl Fn(LostFile),
     ) -> Result<(), RecoveryError> {
         let router = self.get_router();
-        let site_clients =
-            Vec::from_iter(survivors.iter().map(|&site| Client::new(router.clone(), site, Credentials::ROOT)));
+        let site_clients = Vec::from_iter(survivors.iter().map(|&site| AdminClient::connect_as_root(router, site)));
         let (mut files, mut paths) = (Vec::new(), SubtreePaths::new(Inode::ROOT));
         for shard in router.layout.list_shards() {
             let origins = router.layout.list_sites().filter(|&origin| origin != self.get_site());
@@ -209,7 +209,7 @@ impl Client {
         let IncompleteFile { inode, version: base, size: lost_size, .. } = *file;
         // This can wait for a new leader, so it precedes the check of the version.
         let is_open = fallback.content.is_some() && self.has_open_handles(inode).await?;
-        let current = match ignore_inaccessible(self.fetch_file(inode, AccessMask::READ, false).await)? {
+        let current = match ignore_inaccessible(self.fetch_file(inode).await)? {
             Some(current) if current.content.version == base => current.attributes,
             // A user has overwritten or deleted the file meanwhile.
             _ => return Ok(None),
@@ -293,15 +293,15 @@ impl Client {
         let result = self.send_call(Call::Commit(commit)).await;
         if let Err(Error::Namespace(NamespaceError::OutdatedChunks { required })) = result {
             // The next round protects the chunks in that epoch.
-            self.shared.chunks.raise_epochs(required);
+            self.get_chunk_client().raise_epochs(required);
         }
         expect_reply!(result?, Commit)
     }
 
     /// Brings the data of `version` to this site.
     async fn retain_version(&self, version: &DisplacedVersion) -> Result<NewContent, Error> {
-        let epochs = self.shared.chunks.get_epochs();
-        self.shared.chunks.retain_content(&Manifest::decode(version.manifest.clone())?).await?;
+        let epochs = self.get_chunk_client().get_epochs();
+        self.get_chunk_client().retain_content(&Manifest::decode(version.manifest.clone())?).await?;
         Ok(NewContent { manifest: version.manifest.clone(), mtime: TimeUpdate::At(version.mtime), epochs })
     }
 

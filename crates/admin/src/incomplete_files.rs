@@ -8,13 +8,13 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use pandofs_chunks::Manifest;
+use pandofs_client::{AccessMask, Error, FileKind, FileTime, Inode, PathComponent, expect_reply};
 use pandofs_progress::get_site_names;
 use pandofs_protocol::{Call, Location, NameHash, PendingFile, VersionId};
 use pandofs_transport::{ShardId, SiteId};
 
+use crate::AdminClient;
 use crate::displacements::ignore_inaccessible;
-use crate::error::expect_reply;
-use crate::{AccessMask, Client, Error, FileKind, FileTime, Inode, PathComponent};
 
 const FILE_CONCURRENCY: usize = 32;
 const SITE_NAMES_TIMEOUT: Duration = Duration::from_secs(10);
@@ -84,7 +84,7 @@ impl SubtreePaths {
         Self { root, paths: BTreeMap::new() }
     }
 
-    async fn load_path(&mut self, client: &Client, directory: Inode) -> Result<(), Error> {
+    async fn load_path(&mut self, client: &AdminClient, directory: Inode) -> Result<(), Error> {
         if let Entry::Vacant(entry) = self.paths.entry(directory) {
             let is_selected = |path: &Vec<PathComponent>| {
                 path.iter().all(|component| !component.name.is_empty())
@@ -104,7 +104,7 @@ impl SubtreePaths {
     }
 }
 
-impl Client {
+impl AdminClient {
     /// The files in the subtree of `directory` that the user may read, and whose data this site does not hold in full.
     /// Sorted by path. A file is listed once for each of its names.
     pub async fn list_incomplete_files(&self, directory: Inode) -> Result<Vec<IncompleteFile>, Error> {
@@ -158,7 +158,7 @@ impl Client {
         // A generated name is in the name group of the claimed one.
         let mut next_cursor = (!is_visible).then(|| hash.get_group_start());
         while let Some(cursor) = next_cursor.filter(|&cursor| cursor < hash.get_group_end())
-            && let Some(page) = ignore_inaccessible(self.fetch_page(*parent, cursor, None, false).await)?
+            && let Some(page) = ignore_inaccessible(self.fetch_page(*parent, cursor).await)?
         {
             let group = page.entries.into_iter().take_while(|entry| entry.hash < hash.get_group_end());
             let mut names = group.filter(|entry| entry.inode == inode).map(|entry| entry.name);
@@ -192,7 +192,7 @@ impl Client {
         offset: u64,
         length: usize,
     ) -> Result<Bytes, Error> {
-        Ok(self.shared.chunks.read_range(&version.manifest, offset, length).await?)
+        Ok(self.get_chunk_client().read_range(&version.manifest, offset, length).await?)
     }
 
     /// Those of `pending` with a link in the subtree of `paths`, and with data that none of `holders` has.
@@ -221,7 +221,7 @@ impl Client {
             Ok(file.map(|file| IncompleteFile {
                 sources,
                 other_links,
-                has_unknown_links: file.has_unknown_links && !self.credentials.is_root(),
+                has_unknown_links: file.has_unknown_links && !self.get_credentials().is_root(),
                 ..file
             }))
         };
@@ -254,12 +254,12 @@ impl Client {
         ancestors: Vec<PathComponent>,
         holders: &[SiteId],
     ) -> Result<Option<IncompleteFile>, Error> {
-        let file = self.fetch_file(inode, AccessMask::READ, false).await?;
+        let file = self.fetch_file(inode).await?;
         if file.attributes.kind != FileKind::Regular {
             return Ok(None);
         }
         let manifest = Manifest::decode(file.content.manifest)?;
-        if !self.shared.chunks.is_content_lost(&manifest, holders).await? {
+        if !self.get_chunk_client().is_content_lost(&manifest, holders).await? {
             return Ok(None);
         }
         let (version, size, location) = (file.content.version, file.attributes.size, self.locate_file(inode).await?);

@@ -7,7 +7,8 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use futures_util::future::{join_all, select};
-use pandofs_client::{Client, Credentials, Error, Inode, LostFile, NamespaceError, RecoveryError, recover_lost_files};
+use pandofs_admin::{LostFile, RecoveryError, recover_lost_files};
+use pandofs_client::{Client, Credentials, Error, Inode, NamespaceError};
 use pandofs_fsck::check_cluster;
 use pandofs_progress::{Retirement, retire_sites};
 use pandofs_progress::{SyncError, get_site_progress, wait_for_replication};

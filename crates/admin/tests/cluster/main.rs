@@ -1,0 +1,8 @@
+//! This crate's procedures against simulated clusters that run the production node code.
+
+mod fallbacks;
+#[path = "../../../client/tests/cluster/fixture.rs"]
+#[allow(dead_code, reason = "only the tests of the client library use all of it")]
+mod fixture;
+mod replaced_versions;
+mod site_loss;

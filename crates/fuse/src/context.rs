@@ -5,7 +5,7 @@ use std::rc::Rc;
 use std::sync::Arc;
 
 use futures_util::future::join_all;
-use pandofs_client::{Client, Error};
+use pandofs_client::{Client, Error, Inode};
 use pandofs_runtime::{HashMap, HashSet};
 
 use crate::credentials::RecentCredentials;
@@ -104,6 +104,10 @@ impl MountState {
         mount
     }
 
+    pub fn get_inode(&self, node: NodeId) -> Inode {
+        self.file_nodes.find_inode(node).unwrap_or_else(|| self.nodes.borrow().get_inode(node))
+    }
+
     /// Has no effect for the node of a file.
     pub fn forget_directory(&self, node: NodeId, lookup_count: u64) {
         let mut nodes = self.nodes.borrow_mut();
@@ -113,6 +117,10 @@ impl MountState {
                 self.kernel_cache.inode_numbers.remove_directory(directory);
             }
         }
+    }
+
+    pub async fn commit_open_files(&self) -> Result<(), Error> {
+        join_all(self.files.list_values().iter().map(|file| file.commit_edits())).await.into_iter().collect()
     }
 
     /// Saves the edits of the open files, and releases their locks. Requests are still served meanwhile.

@@ -1,7 +1,12 @@
 //! The conversion of client errors to error numbers.
 
 use fuser::Errno;
-use pandofs_client::{ChunkError, Error};
+use pandofs_client::{ChunkError, Error, Inode};
+
+tokio::task_local! {
+    /// The name of the request that this task serves, and its inode. For a request on a name, that is the parent.
+    pub(crate) static CURRENT_OPERATION: (&'static str, Inode);
+}
 
 /// The error of a request.
 pub(crate) struct Failure(pub Errno);
@@ -31,7 +36,8 @@ impl From<Error> for Failure {
         };
         // These numbers do not tell the application the cause.
         if [Errno::EIO, Errno::ETIMEDOUT, Errno::EROFS].contains(&errno) {
-            tracing::warn!(%error, "a request failed");
+            let (operation, inode) = CURRENT_OPERATION.try_with(|&(name, inode)| (name, inode.0)).ok().unzip();
+            tracing::warn!(operation, inode, %error, "a request failed");
         }
         Self(errno)
     }

@@ -46,6 +46,7 @@ mod splices;
 mod squashed_root;
 mod stalled_reads;
 mod system_call;
+mod threads;
 mod timeouts;
 mod walker;
 mod xattrs;

@@ -105,7 +105,7 @@ impl Context {
     pub fn resolve_node(&self, INodeNo(id): INodeNo) -> Inode {
         self.request.mark_busy(id);
         self.request.record_caller(self.thread_id);
-        self.mount.file_nodes.find_inode(id).unwrap_or_else(|| self.mount.nodes.borrow().get_inode(id))
+        self.mount.get_inode(id)
     }
 
     /// For a request that the kernel can send between the lookups of a system call and its main request.

@@ -13,17 +13,17 @@ const INVALIDATE_INODE: i32 = 2;
 const INVALIDATE_ENTRY: i32 = 3;
 /// `FUSE_EXPIRE_ONLY`, which earlier kernels ignore.
 const EXPIRE_ONLY: u32 = 1;
-pub(crate) const FIRST_EXPIRING_VERSION: (u32, u32) = (6, 2);
 /// The size of `fuse_out_header`.
 const HEADER_BYTES: usize = 16;
 
 pub(crate) struct Notifications {
     device: File,
+    pub can_expire_dentries: bool,
 }
 
 impl Notifications {
-    pub fn new(device: OwnedFd) -> Self {
-        Self { device: device.into() }
+    pub fn new(device: OwnedFd, can_expire_dentries: bool) -> Self {
+        Self { device: device.into(), can_expire_dentries }
     }
 
     /// Also makes the kernel ignore the attributes in replies to earlier requests. It does not block.
@@ -42,7 +42,7 @@ impl Notifications {
         self.invalidate_dentry(location, 0)
     }
 
-    /// Like [`Self::remove_dentry`], but leaves working directories and mounts intact. Needs [`FIRST_EXPIRING_VERSION`].
+    /// Like [`Self::remove_dentry`], but leaves working directories and mounts intact. Needs [`Self::can_expire_dentries`].
     pub fn expire_dentry(&self, location: &Location) -> io::Result<()> {
         self.invalidate_dentry(location, EXPIRE_ONLY)
     }

@@ -18,10 +18,10 @@ use crate::files::OpenFile;
 use crate::open_node::OpenNode;
 use crate::process_files::{MAX_READER_THREAD_COUNT, ProcessFileReader};
 use crate::system_call::SystemCall;
+use crate::threads;
 
 /// The kernel reuses a thread id only after it has gone through all the others.
 const LINEAGE_CACHE_TIME: Duration = Duration::from_secs(1);
-const MAX_LINEAGE_LENGTH: usize = 256;
 /// A recorded lineage is kept until at least this many others have been used since.
 const RECORD_GENERATION_SIZE: usize = 16_384;
 const MAPS_TIMEOUT: Duration = Duration::from_millis(20);
@@ -299,30 +299,15 @@ impl ProcessModel for Processes {
     }
 }
 
-/// The process of `thread`, and its ancestors. `None` if it has exited, or is in another PID namespace.
-pub(crate) fn read_lineage(thread: ThreadId) -> Option<Rc<[u32]>> {
-    let (mut lineage, mut next) = (Vec::new(), thread.0);
-    while lineage.is_empty() || next != 0 {
-        let status =
-            std::fs::read(format!("/proc/{next}/status")).ok().filter(|_| lineage.len() < MAX_LINEAGE_LENGTH)?;
-        let status = String::from_utf8_lossy(&status);
-        let parse_field = |label| status.lines().find_map(|line| line.strip_prefix(label))?.trim().parse().ok();
-        lineage.push(parse_field("Tgid:")?);
-        next = parse_field("PPid:")?;
-    }
-    Some(lineage.into())
+fn read_lineage(thread: ThreadId) -> Option<Rc<[u32]>> {
+    threads::read_lineage(thread.0)
 }
 
 pub(crate) fn read_thread_state(thread_id: u32) -> ThreadState {
-    let thread = thread_id.to_string();
-    match list_fields(&read_process_file(&thread, "status"), "State:").next() {
-        Some("R") => {
-            let nanoseconds =
-                read_process_file(&thread, "schedstat").split(' ').next().and_then(|field| field.parse().ok());
-            ThreadState::Runnable { run_time: Duration::from_nanos(nanoseconds.unwrap_or(0)) }
-        }
-        Some("D") => ThreadState::Blocked,
-        _ => ThreadState::Sleeping,
+    match threads::read_thread_state(thread_id) {
+        threads::ThreadState::Runnable { run_time } => ThreadState::Runnable { run_time },
+        threads::ThreadState::Blocked => ThreadState::Blocked,
+        threads::ThreadState::Sleeping => ThreadState::Sleeping,
     }
 }
 

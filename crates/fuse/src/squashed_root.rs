@@ -1,39 +1,58 @@
 //! Applies the squash of root to the calls that the kernel decides alone, such as `access` or the `open` of a FIFO.
 //!
 //! The kernel checks permissions by current attributes, so it asks for those that have no timeout. That request fails if
-//! its system call needs access that a squashed root lacks. A request for a directory does not tell whether the path ends
-//! there, so it is not checked.
+//! its system call needs access that a squashed root lacks. A call that `/proc` does not identify is assumed to use a FIFO
+//! or a socket.
+//!
+//! A request for a directory does not tell whether the path ends there. So it fails only if root may not search the
+//! directory either, which denies the call in both cases.
 
 use fuser::Errno;
-use pandofs_client::{Attributes, FileKind};
+use pandofs_client::{AccessMask, Attributes, FileKind};
 
 use crate::context::{Context, MountState};
 use crate::credentials::read_credentials;
 use crate::errno::Failure;
 use crate::system_call::SystemCall;
 
+const OTHERS_EXECUTE: u16 = 0o001;
+
 impl MountState {
-    /// Whether the kernel must ask for the attributes of such a file before each permission check.
-    pub fn checks_squashed_root(&self, kind: FileKind) -> bool {
-        self.flags.is_root_squashed && !matches!(kind, FileKind::Directory | FileKind::Symlink)
+    /// Whether the kernel must ask for these `attributes` before each permission check.
+    pub fn checks_squashed_root(&self, attributes: &Attributes) -> bool {
+        self.flags.is_root_squashed
+            && match attributes.kind {
+                FileKind::Directory => attributes.mode & OTHERS_EXECUTE == 0,
+                kind => kind != FileKind::Symlink,
+            }
     }
 }
 
 impl Context {
     /// For a request without a handle, which has found `attributes`.
     pub async fn check_squashed_root(&self, attributes: &Attributes) -> Result<(), Failure> {
-        let (mount, thread_id, primary) = (&self.mount, self.thread_id, self.client.get_credentials());
+        let (primary, kind) = (self.client.get_credentials(), attributes.kind);
         if primary.is_root()
-            && mount.checks_squashed_root(attributes.kind)
-            && let Some(call) = SystemCall::read(mount, thread_id).await
-            && let Some(mask) = call.read_access_mask(mount, thread_id, attributes.kind).await
+            && self.mount.checks_squashed_root(attributes)
+            && let Some(mask) = self.read_required_access(kind).await
         {
-            let mut user = read_credentials(primary.clone(), thread_id);
+            let mut user = read_credentials(primary.clone(), self.thread_id);
             user.squash_root();
-            if !user.has_access(attributes.get_ownership(), attributes.kind, mask) {
+            let has_access = |mask| user.has_access(attributes.get_ownership(), kind, mask);
+            if !(has_access(mask) || kind == FileKind::Directory && has_access(AccessMask::EXECUTE)) {
                 return Err(Errno::EACCES.into());
             }
         }
         Ok(())
+    }
+
+    /// The access that the caller needs to a file of `kind`, if no node checks that.
+    async fn read_required_access(&self, kind: FileKind) -> Option<AccessMask> {
+        match (SystemCall::read(&self.mount, self.thread_id).await.filter(SystemCall::is_identified), kind) {
+            (Some(call), _) => call.read_access_mask(&self.mount, self.thread_id, kind).await,
+            (None, FileKind::Fifo) => Some(AccessMask::READ_WRITE),
+            (None, FileKind::Socket) => Some(AccessMask::WRITE),
+            (None, _) => None,
+        }
     }
 }

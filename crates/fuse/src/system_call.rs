@@ -29,6 +29,7 @@ const IOCB_CMD_PWRITEV: u16 = 8;
 pub(crate) struct SystemCall {
     number: libc::c_long,
     arguments: [u64; 6],
+    is_32_bit: bool,
 }
 
 impl SystemCall {
@@ -64,8 +65,15 @@ impl SystemCall {
         let number = fields.next()?.parse().ok()?;
         // A worker of io_uring has no program counter, and the other registers of the thread that started it.
         fields.next_back().filter(|&program_counter| program_counter != "0x0")?;
-        let arguments = fields.take(6).map(|field| u64::from_str_radix(field.trim_start_matches("0x"), 16).ok());
-        Some(Self { number, arguments: arguments.collect::<Option<Vec<_>>>()?.try_into().ok()? })
+        let mut registers = fields.map(|field| u64::from_str_radix(field.trim_start_matches("0x"), 16).ok());
+        let stack_pointer = registers.next_back()??;
+        let arguments = registers.collect::<Option<Vec<_>>>()?.try_into().ok()?;
+        Some(Self { number, arguments, is_32_bit: u32::try_from(stack_pointer).is_ok() })
+    }
+
+    /// Whether the number tells what the call does.
+    pub fn is_identified(&self) -> bool {
+        !self.is_32_bit && self.number != libc::SYS_io_uring_enter
     }
 
     /// `true` for `RWF_APPEND`, and `false` for `RWF_NOAPPEND`. FUSE passes only the flags of the handle.

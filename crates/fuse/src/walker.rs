@@ -14,10 +14,9 @@ use nix::fcntl::{AtFlags, OFlag, open, openat};
 use nix::sched::{CloneFlags, unshare};
 use nix::sys::stat::{Mode, fstat};
 use nix::unistd::fchownat;
-use pandofs_client::ThreadState;
 
 use crate::mount_paths::MountPaths;
-use crate::processes::read_thread_state;
+use crate::threads::{ThreadState, read_thread_state};
 
 const DIRECTORY_FLAGS: OFlag = OFlag::O_PATH.union(OFlag::O_DIRECTORY).union(OFlag::O_CLOEXEC);
 

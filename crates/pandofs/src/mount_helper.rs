@@ -10,6 +10,8 @@ use clap::error::{Error, ErrorKind};
 const PROGRAM_NAME: &str = "mount.fuse.pandofs";
 const DEFAULT_CLUSTER_OPTION: &str = "--cluster=/etc/pandofs";
 const ROOT_LOG_OPTION: &str = "--log-file=/var/log/pandofs-mount.log";
+/// Refused even with `-s`, because a purge by access time would then delete files that are in use.
+const ACCESS_TIME_OPTIONS: &[&str] = &["atime", "diratime", "relatime", "strictatime"];
 /// Defaults, options that mount(8) interprets itself, and those that hold for every mount.
 const IGNORED_OPTIONS: &[&str] = &[
     "_netdev",
@@ -26,7 +28,6 @@ const IGNORED_OPTIONS: &[&str] = &[
     "nosuid",
     "nouser",
     "owner",
-    "relatime",
     "rw",
     "user",
     "users",
@@ -78,6 +79,10 @@ pub fn translate_arguments(arguments: Vec<OsString>) -> Result<Vec<OsString>, Er
             ("inode32", "") => "--inode32".into(),
             ("ro", "") => "--read-only".into(),
             ("noexec", "") => "--no-exec".into(),
+            (name, _) if ACCESS_TIME_OPTIONS.contains(&name) => {
+                let cause = "PandoFS keeps no atime, so reading a file never changes its access time";
+                return Err(refuse(format!("the option {option:?} is not supported: {cause}; use noatime")));
+            }
             (name, _) if IGNORED_OPTIONS.contains(&name) || name.starts_with("x-") || helper.is_sloppy => continue,
             _ => {
                 let expected = "cluster=DIR, log_file=FILE, squash_root, no_cache, inode32, ro or noexec";

@@ -8,14 +8,14 @@ use std::cell::{Cell, RefCell};
 use std::rc::{Rc, Weak};
 use std::time::Duration;
 
-use pandofs_client::{LeaseKey, ThreadState, get_access_key, get_inode_key, get_name_key, get_owner_key};
+use pandofs_client::{LeaseKey, get_access_key, get_inode_key, get_name_key, get_owner_key};
 use pandofs_runtime::HashMap;
 use smallvec::SmallVec;
 use tokio::sync::oneshot;
 
 use super::grants::{Dentry, Subject};
 use super::{KernelCache, MAX_TIMEOUT, TIMEOUT_MARGIN};
-use crate::processes::read_thread_state;
+use crate::threads::{ThreadState, read_thread_state};
 
 /// A thread is sampled twice within [`TIMEOUT_MARGIN`] of its reply.
 const POLL_INTERVAL: Duration = Duration::from_millis(10);

@@ -25,9 +25,8 @@ use tokio::sync::watch;
 use super::grants::{Dentry, Names, RECALL_TIME, Subject};
 use super::{KernelCache, NotificationKind, TIMEOUT_MARGIN, decrement_count};
 use crate::credentials::{list_fields, read_process_file};
-use crate::kernel_version::KERNEL_VERSION;
 use crate::nodes::NodeId;
-use crate::notifications::{FIRST_EXPIRING_VERSION, Notifications};
+use crate::notifications::Notifications;
 
 /// Lets a system call that holds the directory's lock finish. It could need the attributes that a barrier withholds.
 const NOTIFICATION_TIMEOUT: Duration = Duration::from_millis(5);
@@ -177,7 +176,7 @@ impl KernelCache {
 
     /// Returns when the kernel has dropped `dentry`, or [`RECALL_TIME`] after `end_time`.
     async fn invalidate_dentry(&self, key: LeaseKey, dentry: &Dentry, end_time: Duration, reason: Reason) {
-        let can_expire = *KERNEL_VERSION >= FIRST_EXPIRING_VERSION;
+        let can_expire = self.notifications.can_expire_dentries;
         while self.get_time() < end_time + RECALL_TIME {
             let must_stay = is_directory_inode(dentry.inode)
                 || reason == Reason::Revalidation && self.client.is_file_open(dentry.inode);

@@ -18,6 +18,8 @@ fn the_helper_mounts_with_its_options_and_refuses_unknown_ones() {
         echo content > mounts/austin-0/file
         ./mount.fuse.pandofs austin mnt 2>&1 || echo $?
         ./mount.fuse.pandofs pandofs:austin mnt -o rw,suid 2>&1 || echo $?
+        ./mount.fuse.pandofs pandofs:austin mnt -o rw,relatime 2>&1 || echo $?
+        ./mount.fuse.pandofs pandofs:austin mnt -s -o strictatime 2>&1 || echo $?
         ./mount.fuse.pandofs pandofs:austin mnt -n -o "ro,noexec,_netdev,cluster=$PWD,log_file=logs/helper.log"
         trap 'fusermount3 -u mnt' EXIT
         cat mnt/file
@@ -26,6 +28,10 @@ fn the_helper_mounts_with_its_options_and_refuses_unknown_ones() {
     let expected = r#"error: mount.fuse.pandofs: the source is "austin"; expected pandofs:SITE
 2
 error: mount.fuse.pandofs: the option "suid" is not supported; expected cluster=DIR, log_file=FILE, squash_root, no_cache, inode32, ro or noexec
+2
+error: mount.fuse.pandofs: the option "relatime" is not supported: PandoFS keeps no atime, so reading a file never changes its access time; use noatime
+2
+error: mount.fuse.pandofs: the option "strictatime" is not supported: PandoFS keeps no atime, so reading a file never changes its access time; use noatime
 2
 content
 touch: cannot touch 'mnt/other': Read-only file system

@@ -1,0 +1,46 @@
+//! What `/proc` tells about the threads that call the mount.
+
+use std::rc::Rc;
+use std::time::Duration;
+
+use crate::credentials::{list_fields, read_process_file};
+
+const MAX_LINEAGE_LENGTH: usize = 256;
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum ThreadState {
+    /// `run_time` is the processor time that the thread has used, or zero if the kernel does not count it.
+    Runnable { run_time: Duration },
+    /// In an uninterruptible sleep, as for a lock.
+    Blocked,
+    /// Also a thread that has exited, or is in another PID namespace.
+    Sleeping,
+}
+
+pub(crate) fn read_thread_state(thread_id: u32) -> ThreadState {
+    let thread = thread_id.to_string();
+    match list_fields(&read_process_file(&thread, "status"), "State:").next() {
+        Some("R") => {
+            let nanoseconds =
+                read_process_file(&thread, "schedstat").split(' ').next().and_then(|field| field.parse().ok());
+            ThreadState::Runnable { run_time: Duration::from_nanos(nanoseconds.unwrap_or(0)) }
+        }
+        Some("D") => ThreadState::Blocked,
+        _ => ThreadState::Sleeping,
+    }
+}
+
+/// The process of `thread_id`, and its ancestors. `None` if it has exited, or is in another PID namespace.
+pub(crate) fn read_lineage(thread_id: u32) -> Option<Rc<[u32]>> {
+    let (mut lineage, mut next) = (Vec::new(), thread_id);
+    while lineage.len() < MAX_LINEAGE_LENGTH {
+        let status = read_process_file(&next.to_string(), "status");
+        let parse_field = |label| list_fields(&status, label).next()?.parse().ok();
+        lineage.push(parse_field("Tgid:")?);
+        next = parse_field("PPid:")?;
+        if next == 0 {
+            return Some(lineage.into());
+        }
+    }
+    None
+}

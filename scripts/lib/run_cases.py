@@ -76,7 +76,7 @@ def parse_arguments() -> argparse.Namespace:
     parser = argparse.ArgumentParser(prog="scripts/test-cases", description="Runs the quick cases of tests/cases.")
     parser.add_argument("names", nargs="*", metavar="CASE", help="run only these cases")
     parser.add_argument("--all", action="store_true", help="also run those of extended.txt, and use a release build")
-    job_count = max(1, len(os.sched_getaffinity(0)) // 3)
+    job_count = max(1, len(os.sched_getaffinity(0)) // 2)
     parser.add_argument("--jobs", type=int, default=job_count, help="cases at a time (default: %(default)s)")
     arguments = parser.parse_args()
     if arguments.jobs < 1:

@@ -3,6 +3,7 @@
 use pandofs_consensus::{ConsensusStatus, GroupStatus, ReplicaLoad};
 use pandofs_transport::{Layout, NodeAddresses, Placement, ReplicaMove};
 
+use super::planner::find_move_source;
 use super::*;
 
 /// The topology shard has weight 4, so all shards weigh 24.
@@ -51,12 +52,17 @@ fn observe_node(map: &SiteMap, node_index: u16, is_dead: bool) -> Observation {
     }
 }
 
+/// The moves that replace a replica on one of `sources`.
+fn count_moves_from(map: &SiteMap, sources: &[u16]) -> usize {
+    map.placements.iter().filter_map(find_move_source).filter(|source| sources.contains(source)).count()
+}
+
 fn run_until_stable(mut map: SiteMap, dead_indexes: &[u16]) -> SiteMap {
     for _ in 0..1000 {
         let observe = |index| observe_node(&map, index, dead_indexes.contains(&index));
         let mut planned =
             plan_map(&create_layout(3), &map, &Vec::from_iter((0..map.nodes.len() as u16).map(observe)), 2);
-        assert!(planned.count_moves() <= 2);
+        assert!(planned.count_moves() - count_moves_from(&planned, dead_indexes) <= 2);
         planned.nodes.iter_mut().for_each(|node| node.chunk_epoch = planned.chunk_nodes.epoch);
         if planned == map {
             return map;
@@ -154,12 +160,12 @@ fn a_move_leaves_a_learner_whose_disk_is_full_or_failing() {
         let map = (3..5).fold(create_map(3), |map, index| apply_change(&map, &create_addition(index), None).unwrap());
         let observe_nodes = |map: &SiteMap| Vec::from_iter((0..5).map(|index| observe_node(map, index, index == 1)));
         let map = plan_map(&create_layout(3), &map, &observe_nodes(&map), 1);
-        assert_eq!([3, 4].map(|index| map.count_replicas(index)), [1, 0]);
+        assert!([3, 4].iter().all(|&index| map.count_replicas(index) > 0));
         let mut observations = observe_nodes(&map);
         observations[3].is_disk_failing = !is_disk_full;
         observations[3].status.as_mut().unwrap().is_disk_full = is_disk_full;
         let map = plan_map(&create_layout(3), &map, &observations, 1);
-        assert_eq!([3, 4].map(|index| map.count_replicas(index)), [0, 1]);
+        assert_eq!([3, 4].map(|index| map.count_replicas(index)), [0, map.placements.len()]);
     }
 }
 
@@ -194,34 +200,6 @@ fn a_shard_with_two_full_disks_leaves_one_although_the_loads_are_even() {
     }
 }
 
-#[test]
-fn the_move_of_a_shard_without_space_leaves_room_for_a_rebuild() {
-    let mut map = create_map(9);
-    let nodes = Vec::from_iter(map.placements[1].list_nodes());
-    let mut others = (0..9).filter(|index| !nodes.contains(index));
-    let (learner_index, dead_index) = (others.next().unwrap(), others.next().unwrap());
-    map.placements[1].replica_move = Some(ReplicaMove::Learning { rank: 0, node_index: learner_index });
-    let mut observations = Vec::from_iter((0..9).map(|index| observe_node(&map, index, index == dead_index)));
-    for &index in &nodes[..2] {
-        observations[usize::from(index)].status.as_mut().unwrap().is_disk_full = true;
-    }
-    let planned = plan_map(&create_layout(9), &map, &observations, 1);
-    let find_source = |placement: &Placement| Some(placement.replicas[placement.replica_move?.get_rank()].node_index);
-    assert_eq!(planned.placements.iter().filter(|placement| find_source(placement) == Some(dead_index)).count(), 1);
-    assert_eq!(planned.count_moves(), 2);
-}
-
-#[test]
-fn the_move_of_a_shard_with_a_full_and_a_dead_node_leaves_room_for_a_rebuild() {
-    let mut map = create_map(9);
-    let nodes = Vec::from_iter(map.placements[1].list_nodes());
-    let node_index = (0..9).find(|index| !nodes.contains(index)).unwrap();
-    map.placements[1].replica_move = Some(ReplicaMove::Learning { rank: 0, node_index });
-    let mut observations = Vec::from_iter((0..9).map(|index| observe_node(&map, index, index == nodes[0])));
-    observations[usize::from(nodes[1])].status.as_mut().unwrap().is_disk_full = true;
-    assert_eq!(plan_map(&create_layout(9), &map, &observations, 1).count_moves(), 2);
-}
-
 /// A map of nine nodes in which shard 1 moves rank 0, and the nodes of that shard: by rank, then the learner.
 fn create_map_with_move() -> (SiteMap, Vec<u16>) {
     let mut map = create_map(9);
@@ -232,24 +210,34 @@ fn create_map_with_move() -> (SiteMap, Vec<u16>) {
 }
 
 #[test]
-fn the_move_of_a_shard_with_a_failing_disk_and_a_dead_node_does_not_block_a_rebuild() {
+fn every_rebuild_starts_beside_a_move_that_is_stuck() {
     let (map, nodes) = create_map_with_move();
-    for (is_disk_failing, expected_count) in [(false, 1), (true, 2)] {
-        let mut observations = Vec::from_iter((0..9).map(|index| observe_node(&map, index, index == nodes[0])));
-        observations[usize::from(nodes[1])].is_disk_failing = is_disk_failing;
-        assert_eq!(plan_map(&create_layout(9), &map, &observations, 1).count_moves(), expected_count);
+    let other_index = (0..9).find(|index| !nodes.contains(index)).unwrap();
+    let fill_disk: fn(&mut Observation) = |observation| observation.status.as_mut().unwrap().is_disk_full = true;
+    let fail_disk: fn(&mut Observation) = |observation| observation.is_disk_failing = true;
+    let revoke_vote: fn(&mut Observation) = |observation| {
+        let groups = &mut observation.status.as_mut().unwrap().groups;
+        groups.iter_mut().find(|group| group.shard == ShardId(1)).unwrap().is_voter = false;
+    };
+    for (dead_index, impaired_indexes) in [(nodes[0], &nodes[1..2]), (other_index, &nodes[..2])] {
+        for impair_node in [fill_disk, fail_disk, revoke_vote] {
+            let mut observations = Vec::from_iter((0..9).map(|index| observe_node(&map, index, index == dead_index)));
+            impaired_indexes.iter().for_each(|&index| impair_node(&mut observations[usize::from(index)]));
+            let planned = plan_map(&create_layout(9), &map, &observations, 1);
+            assert_eq!(count_moves_from(&planned, &[dead_index]), map.count_replicas(dead_index));
+        }
     }
 }
 
 #[test]
-fn the_move_of_a_shard_whose_voter_awaits_a_dead_node_does_not_block_a_rebuild() {
-    let (map, nodes) = create_map_with_move();
-    for (waiting_index, expected_count) in [(nodes[3], 1), (nodes[1], 2)] {
-        let mut observations = Vec::from_iter((0..9).map(|index| observe_node(&map, index, index == nodes[0])));
-        let groups = &mut observations[usize::from(waiting_index)].status.as_mut().unwrap().groups;
-        let group = groups.iter_mut().find(|group| group.shard == ShardId(1)).unwrap();
-        (group.is_voter, group.awaited_nodes) = (false, vec![nodes[0]]);
-        assert_eq!(plan_map(&create_layout(9), &map, &observations, 1).count_moves(), expected_count);
+fn moves_that_balance_load_stay_limited_beside_rebuilds_and_bad_disks() {
+    let map = (6..12).fold(create_map(6), |map, index| apply_change(&map, &create_addition(index), None).unwrap());
+    let mut observations = Vec::from_iter((0..12).map(|index| observe_node(&map, index, index == 0)));
+    observations[3].is_disk_failing = true;
+    for max_move_count in 0..3 {
+        let planned = plan_map(&create_layout(6), &map, &observations, max_move_count);
+        assert_eq!(count_moves_from(&planned, &[0]), map.count_replicas(0));
+        assert_eq!(planned.count_moves(), map.count_replicas(0) + max_move_count);
     }
 }
 
@@ -279,7 +267,8 @@ fn a_recently_full_node_receives_a_rebuilt_replica_but_none_for_an_even_load() {
         let mut observations =
             Vec::from_iter((0..4).map(|index| observe_node(&map, index, is_node_dead && index == 1)));
         observations[3].was_recently_full = true;
-        assert_eq!(plan_map(&create_layout(3), &map, &observations, 1).count_moves(), usize::from(is_node_dead));
+        let expected_count = if is_node_dead { map.count_replicas(1) } else { 0 };
+        assert_eq!(plan_map(&create_layout(3), &map, &observations, 1).count_moves(), expected_count);
     }
 }
 

@@ -2,7 +2,7 @@
 
 use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
-use std::sync::{Arc, OnceLock};
+use std::sync::Arc;
 use std::{fs, io, path};
 
 use bytes::Bytes;
@@ -10,7 +10,7 @@ use nix::fcntl::OFlag;
 use pandofs_runtime::disk::{Disk, DiskUsage, File};
 use rustix::io::{ReadWriteFlags, preadv2};
 
-use crate::uncached::DirectFile;
+use crate::uncached::{DirectFile, LazyDirectFile};
 
 pub struct HostDisk {
     path: PathBuf,
@@ -39,8 +39,8 @@ impl Disk for HostDisk {
         options.read(true).write(true).create(true).truncate(false).mode(0o600);
         Ok(Arc::new(HostFile {
             file: options.open(self.path.join(name))?,
-            uncached_file: OnceLock::new(),
-            durable_file: OnceLock::new(),
+            uncached_file: LazyDirectFile::default(),
+            durable_file: LazyDirectFile::default(),
         }))
     }
 
@@ -79,14 +79,14 @@ impl Disk for HostDisk {
 
 struct HostFile {
     file: fs::File,
-    uncached_file: OnceLock<Option<DirectFile>>,
+    uncached_file: LazyDirectFile,
     /// With `O_DSYNC`.
-    durable_file: OnceLock<Option<DirectFile>>,
+    durable_file: LazyDirectFile,
 }
 
 impl HostFile {
-    fn get_uncached_file(&self) -> Option<&DirectFile> {
-        self.uncached_file.get_or_init(|| DirectFile::open(&self.file, OFlag::empty())).as_ref()
+    fn get_uncached_file(&self) -> io::Result<Option<&DirectFile>> {
+        self.uncached_file.get_or_open(&self.file, OFlag::empty())
     }
 }
 
@@ -106,7 +106,7 @@ impl File for HostFile {
     }
 
     fn read_uncached_at(&self, length: usize, offset: u64) -> io::Result<Bytes> {
-        if let Some(file) = self.get_uncached_file() {
+        if let Some(file) = self.get_uncached_file()? {
             return file.read_range(length, offset);
         }
         let mut buffer = vec![0; length];
@@ -114,8 +114,8 @@ impl File for HostFile {
     }
 
     fn write_uncached_at(&self, parts: &[&[u8]], offset: u64) -> io::Result<()> {
-        match self.get_uncached_file() {
-            Some(file) => file.write_parts(&self.file, parts, offset),
+        match self.get_uncached_file()? {
+            Some(file) => file.write_sectors(parts, offset),
             None => self.write_at(&parts.concat(), offset),
         }
     }
@@ -133,10 +133,9 @@ impl File for HostFile {
     }
 
     fn write_durably(&self, buffer: &[u8], offset: u64) -> io::Result<()> {
-        let file = self.durable_file.get_or_init(|| DirectFile::open(&self.file, OFlag::O_DSYNC));
-        file.as_ref().and_then(|file| file.write_sectors(buffer, offset)).unwrap_or_else(|| {
-            self.write_at(buffer, offset)?;
-            self.sync_data()
-        })
+        match self.durable_file.get_or_open(&self.file, OFlag::O_DSYNC)? {
+            Some(file) => file.write_sectors(&[buffer], offset),
+            None => self.write_at(buffer, offset).and_then(|()| self.sync_data()),
+        }
     }
 }

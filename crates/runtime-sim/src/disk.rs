@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::io;
 use std::sync::{Arc, Mutex, MutexGuard};
 
+use bytes::Bytes;
 use pandofs_runtime::disk::{Disk, DiskUsage, File};
 
 use crate::file::{FileChange, FileState};
@@ -38,6 +39,7 @@ struct DiskState {
     /// Set during a power loss.
     remaining_operation_count: Option<u64>,
     is_corrupted: bool,
+    are_syncs_failing: bool,
     random: Random,
 }
 
@@ -89,6 +91,7 @@ impl SimulatedDisk {
             capacity_bytes: DEFAULT_CAPACITY_BYTES,
             remaining_operation_count: None,
             is_corrupted: false,
+            are_syncs_failing: false,
             random: Random(seed),
         })))
     }
@@ -145,6 +148,11 @@ impl SimulatedDisk {
     /// Makes every change fail with an I/O error until [`Self::lose_power`].
     pub fn fail_writes(&self) {
         lock(&self.0).remaining_operation_count = Some(0);
+    }
+
+    /// While `are_syncs_failing` is set, [`File::sync_data`] fails, and loses sectors that stay in the page cache.
+    pub fn set_syncs_failing(&self, are_syncs_failing: bool) {
+        lock(&self.0).are_syncs_failing = are_syncs_failing;
     }
 
     /// Inverts the byte at `offset` of the file `name`.
@@ -215,6 +223,11 @@ struct SimulatedFile {
 }
 
 impl SimulatedFile {
+    fn check_range(&self, length: usize, offset: u64) -> io::Result<()> {
+        let is_within_file = length as u64 <= self.get_length()?.saturating_sub(offset);
+        is_within_file.then_some(()).ok_or(io::ErrorKind::UnexpectedEof.into())
+    }
+
     fn apply_change(&self, end_offset: u64, change: FileChange) -> io::Result<()> {
         let mut disk = lock(&self.disk.0);
         disk.check_power()?;
@@ -228,12 +241,16 @@ impl SimulatedFile {
 
 impl File for SimulatedFile {
     fn read_at(&self, buffer: &mut [u8], offset: u64) -> io::Result<()> {
-        let contents = &lock(&self.file).current;
-        if buffer.len() as u64 > contents.length.saturating_sub(offset) {
-            return Err(io::ErrorKind::UnexpectedEof.into());
-        }
-        contents.read(buffer, offset);
+        self.check_range(buffer.len(), offset)?;
+        lock(&self.file).current.read(buffer, offset);
         Ok(())
+    }
+
+    fn read_uncached_at(&self, length: usize, offset: u64) -> io::Result<Bytes> {
+        self.check_range(length, offset)?;
+        let mut buffer = vec![0; length];
+        lock(&self.file).read_uncached(&mut buffer, offset);
+        Ok(buffer.into())
     }
 
     fn write_at(&self, buffer: &[u8], offset: u64) -> io::Result<()> {
@@ -249,7 +266,12 @@ impl File for SimulatedFile {
     }
 
     fn sync_data(&self) -> io::Result<()> {
-        lock(&self.disk.0).check_power()?;
+        let mut disk = lock(&self.disk.0);
+        disk.check_power()?;
+        if disk.are_syncs_failing {
+            lock(&self.file).fail_sync(&mut disk.random);
+            return Err(io::Error::other("simulated failure of fdatasync"));
+        }
         lock(&self.file).sync_data();
         Ok(())
     }

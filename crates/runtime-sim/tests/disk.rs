@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::io;
 
-use pandofs_runtime::disk::Disk;
+use pandofs_runtime::disk::{Disk, SECTOR_BYTES};
 use pandofs_runtime_sim::{SimulatedDisk, Simulation};
 
 fn read_file(disk: &dyn Disk, name: &str) -> Vec<u8> {
@@ -22,21 +22,37 @@ fn write_durably(disk: &dyn Disk, name: &str, contents: &[u8]) -> io::Result<()>
 }
 
 #[test]
-fn power_loss_keeps_drops_or_tears_only_unsynchronized_changes() {
+fn power_loss_damages_only_the_sectors_of_unsynchronized_changes() {
     let (mut sector_outcomes, mut directory_outcomes) = (BTreeSet::new(), BTreeSet::new());
-    for seed in 0..100 {
+    for seed in 0..200 {
         let disk = SimulatedDisk::new(seed);
-        write_durably(&disk, "log", &[1; 1536]).unwrap();
-        disk.open_file("log").unwrap().write_at(&[2; 1024], 512).unwrap();
+        write_durably(&disk, "log", &[1; SECTOR_BYTES + 1536]).unwrap();
+        disk.open_file("log").unwrap().write_at(&[2; 1024], SECTOR_BYTES as u64 + 512).unwrap();
         disk.open_file("new").unwrap().sync_data().unwrap();
         disk.lose_power();
         let contents = read_file(&disk, "log");
-        assert_eq!(contents[..512], [1; 512]);
-        sector_outcomes.insert([contents[512], contents[1024]]);
+        assert_eq!(contents[..SECTOR_BYTES], [1; SECTOR_BYTES]);
+        sector_outcomes.insert([0, 512, 1024].map(|offset| contents[SECTOR_BYTES + offset]));
         directory_outcomes.insert(disk.list_files().unwrap().join(" "));
     }
-    assert_eq!(sector_outcomes, [[1, 1], [1, 2], [2, 1], [2, 2]].into());
+    assert_eq!(sector_outcomes, [[1, 1, 1], [1, 1, 2], [1, 2, 1], [1, 2, 2], [0xD5; 3]].into());
     assert_eq!(directory_outcomes, ["log".into(), "log new".into()].into());
+}
+
+#[test]
+fn a_failed_sync_leaves_bytes_that_only_the_page_cache_has() {
+    let (disk, data) = (SimulatedDisk::new(0), [1; 4 * SECTOR_BYTES]);
+    write_durably(&disk, "file", &[]).unwrap();
+    let file = disk.open_file("file").unwrap();
+    file.write_at(&data, 0).unwrap();
+    disk.set_syncs_failing(true);
+    file.sync_data().unwrap_err();
+    disk.set_syncs_failing(false);
+    file.sync_data().unwrap();
+    let stored = file.read_uncached_at(data.len(), 0).unwrap();
+    assert!(read_file(&disk, "file") == data && stored != data[..]);
+    disk.lose_power();
+    assert!(read_file(&disk, "file") == stored);
 }
 
 #[test]

@@ -60,6 +60,8 @@ enum Fault {
     SlowDisk,
     BlockCheckpoints,
     FillDisk,
+    /// `fdatasync` fails for a moment on one node or on a whole site. The processes restart, and the page caches stay.
+    FailSyncs,
     WipeDisks,
     RollBackDisks,
     RollBackBesideStalePeer,
@@ -95,6 +97,7 @@ const FAULT_WEIGHTS: &[(Fault, usize)] = &[
     (Fault::SlowDisk, 2),
     (Fault::BlockCheckpoints, 1),
     (Fault::FillDisk, 1),
+    (Fault::FailSyncs, 2),
     (Fault::WipeDisks, 2),
     (Fault::RollBackDisks, 1),
     (Fault::RollBackBesideStalePeer, 2),
@@ -235,6 +238,8 @@ impl<'a> FaultInjector<'a> {
                 let usage = disk.get_usage().expect("a simulated disk reports its usage");
                 disk.set_capacity(usage.total_bytes - usage.available_bytes);
             }
+            Fault::FailSyncs if simulation.generate_bool(50) => self.fail_syncs(&[node]).await,
+            Fault::FailSyncs => self.fail_syncs(&Vec::from_iter(self.list_nodes(site))).await,
             Fault::WipeDisks => cluster.wipe_and_restart_node(self.backups[&site].0),
             Fault::RollBackDisks => {
                 let (node, backup) = self.backups[&site].clone();
@@ -260,6 +265,16 @@ impl<'a> FaultInjector<'a> {
                 self.replace_storage(self.backups[&site].0, corrupt_log).await;
             }
         }
+    }
+
+    async fn fail_syncs(&self, nodes: &[NodeId]) {
+        let storages = Vec::from_iter(nodes.iter().map(|&node| self.cluster.get_storage(node)));
+        let disks = Vec::from_iter(storages.iter().flat_map(|storage| storage.list_disks()));
+        disks.iter().for_each(|disk| disk.set_syncs_failing(true));
+        self.simulation.sleep(self.simulation.generate_duration(TRIGGER_TIMEOUT)).await;
+        nodes.iter().for_each(|&node| self.cluster.kill_node(node));
+        disks.iter().for_each(|disk| disk.set_syncs_failing(false));
+        nodes.iter().for_each(|&node| self.repair_node(node));
     }
 
     /// Restarts `node`, while its peers are reachable, with what `replace` makes of its storage.

@@ -4,6 +4,7 @@ mod balance;
 mod cluster;
 mod collection;
 mod coordinators;
+mod disk_faults;
 mod durability;
 mod editor;
 mod limited_links;

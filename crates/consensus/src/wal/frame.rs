@@ -1,7 +1,7 @@
 //! The stored format of the log.
 //!
-//! A segment file is a sequence of frames, one per write. A frame starts at a multiple of 512 bytes, so no write
-//! touches a sector that holds an earlier frame. Its header consists of little-endian integers:
+//! A segment file is a sequence of frames, one per write. A frame is padded to a multiple of 4,096 bytes, so no write
+//! touches a sector that holds an earlier frame. Version 1 padded to 512 bytes. The header consists of little-endian integers:
 //!
 //! | Bytes | Field |
 //! |---|---|
@@ -18,16 +18,17 @@
 use std::collections::BTreeMap;
 use std::io;
 
-use bytes::{Buf, BufMut};
+use bytes::{Buf, BufMut, Bytes};
 use pandofs_runtime::codec::{decode, encode_into};
-use pandofs_runtime::disk::File;
+use pandofs_runtime::disk::{File, SECTOR_BYTES};
 use pandofs_transport::{ShardId, SiteMap};
 use serde::{Deserialize, Serialize};
 
 use crate::message::{Entry, EntryId};
 
-pub const FORMAT_VERSION: u32 = 1;
-pub const ALIGNMENT: usize = 512;
+pub const FORMAT_VERSION: u32 = 2;
+pub const ALIGNMENT: usize = SECTOR_BYTES;
+const VERSION_1_ALIGNMENT: usize = 512;
 pub const HEADER_BYTES: usize = 40;
 const MAGIC: u32 = u32::from_le_bytes(*b"PFWL");
 
@@ -105,7 +106,7 @@ impl Header {
 
 /// `entry_bytes` is an estimate of the payload length.
 pub fn encode_frame(segment: u64, offset: u64, batch: &Batch, entry_bytes: usize) -> Vec<u8> {
-    let mut frame = Vec::with_capacity(entry_bytes + 4 * ALIGNMENT);
+    let mut frame = Vec::with_capacity(entry_bytes + 2 * ALIGNMENT);
     frame.resize(HEADER_BYTES, 0);
     encode_into(batch, &mut frame);
     let (header, payload) = frame.split_at_mut(HEADER_BYTES);
@@ -124,17 +125,16 @@ pub fn encode_frame(segment: u64, offset: u64, batch: &Batch, entry_bytes: usize
 
 /// Yields the batches of one segment, up to the first frame that is not intact.
 pub struct FrameReader {
-    contents: Vec<u8>,
+    contents: Bytes,
     segment: u64,
     /// The offset of the next frame.
     pub offset: usize,
 }
 
 impl FrameReader {
+    /// Bypasses the page cache, which can hold a frame whose synchronization has failed.
     pub fn read_segment(file: &dyn File, segment: u64) -> io::Result<Self> {
-        let mut contents = vec![0; file.get_length()? as usize];
-        file.read_at(&mut contents, 0)?;
-        Ok(Self { contents, segment, offset: 0 })
+        Ok(Self { contents: file.read_uncached_at(file.get_length()? as usize, 0)?, segment, offset: 0 })
     }
 
     /// The offset of an intact header after the next frame that belongs to this segment or a later one. A frame is
@@ -143,7 +143,7 @@ impl FrameReader {
         let is_later = |&offset: &usize| {
             Header::parse(&self.contents, offset).is_some_and(|header| header.segment >= self.segment)
         };
-        (self.offset + ALIGNMENT..self.contents.len()).step_by(ALIGNMENT).find(is_later)
+        (self.offset + VERSION_1_ALIGNMENT..self.contents.len()).step_by(VERSION_1_ALIGNMENT).find(is_later)
     }
 }
 
@@ -157,7 +157,8 @@ impl Iterator for FrameReader {
             return None;
         }
         let batch = decode(payload).ok()?;
-        self.offset += (HEADER_BYTES + payload.len()).next_multiple_of(ALIGNMENT);
+        let alignment = if header.version == 1 { VERSION_1_ALIGNMENT } else { ALIGNMENT };
+        self.offset += (HEADER_BYTES + payload.len()).next_multiple_of(alignment);
         Some(batch)
     }
 }

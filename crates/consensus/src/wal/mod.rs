@@ -16,7 +16,7 @@ use std::mem;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
-use frame::{Batch, FrameReader, encode_frame};
+use frame::{ALIGNMENT, Batch, FrameReader, encode_frame};
 pub use frame::{HardState, LogChange, Record};
 use pandofs_runtime::count;
 use pandofs_runtime::disk::{Disk, File};
@@ -217,7 +217,7 @@ impl Wal {
         (self.is_writing, self.is_metadata_changed) = (true, false);
 
         let (disk, open_file) = (self.disk.clone(), self.open_file.take());
-        let extension_bytes = self.segment_bytes / EXTENSIONS_PER_SEGMENT;
+        let extension_bytes = (self.segment_bytes / EXTENSIONS_PER_SEGMENT).next_multiple_of(ALIGNMENT as u64);
         Some(move || {
             let mut file = open_file.clone().map_or_else(|| SegmentFile::open(&*disk, file_number), Ok)?;
             let frame = encode_frame(segment, offset, &batch, entry_bytes as usize);

@@ -106,12 +106,9 @@ impl Wal {
 fn read_segment_number(disk: &dyn Disk, file_number: u64) -> Result<Option<u64>, ConsensusError> {
     let name = format_file_name(file_number);
     let file = disk.open_file(&name)?;
-    let mut bytes = [0; HEADER_BYTES];
-    if file.get_length()? >= HEADER_BYTES as u64 {
-        file.read_at(&mut bytes, 0)?;
-    }
+    let bytes = file.read_uncached_at(HEADER_BYTES.min(file.get_length()? as usize), 0)?;
     match Header::parse(&bytes, 0) {
-        Some(Header { version, .. }) if version != FORMAT_VERSION => {
+        Some(Header { version, .. }) if !(1..=FORMAT_VERSION).contains(&version) => {
             Err(ConsensusError::UnsupportedVersion { name, version, supported_version: FORMAT_VERSION })
         }
         header => Ok(header.map(|header| header.segment)),

@@ -1,19 +1,20 @@
 //! Writes, trimming and recovery of the log on a simulated disk.
 
 use bytes::Bytes;
-use pandofs_runtime_sim::SimulatedDisk;
+use pandofs_runtime_sim::{SimulatedDisk, Simulation};
 
 use super::frame::{ALIGNMENT, HEADER_BYTES};
 use super::*;
 use crate::message::Entry;
 use crate::{ConsensusError, ConsensusOptions};
 
-/// With [`write_entry`], a segment has three frames of 1,024 bytes.
-const FRAME_BYTES: u64 = 2 * ALIGNMENT as u64;
+/// With [`write_entry`], a segment has three frames of this size.
+const FRAME_BYTES: u64 = ALIGNMENT as u64;
 
 /// The log, and the indexes of its entries.
 fn recover_log(disk: &SimulatedDisk) -> Result<(Wal, Vec<u64>), ConsensusError> {
-    let options = ConsensusOptions { segment_bytes: 2500, checkpoint_log_bytes: 0, ..ConsensusOptions::default() };
+    let options =
+        ConsensusOptions { segment_bytes: 2 * FRAME_BYTES, checkpoint_log_bytes: 0, ..ConsensusOptions::default() };
     let mut indexes = Vec::new();
     let wal = Wal::recover(disk.to_shared(), &options, |_, record| {
         if let LogChange::Append { first_index, .. } = record.change {
@@ -23,10 +24,14 @@ fn recover_log(disk: &SimulatedDisk) -> Result<(Wal, Vec<u64>), ConsensusError> 
     Ok((wal, indexes))
 }
 
-fn write_entry(wal: &mut Wal, index: u64) {
+fn append_entry(wal: &mut Wal, index: u64) {
     let entries = vec![Entry { term: 1, data: Bytes::from(vec![7; 800]) }];
     let state = HardState { term: index, ..HardState::default() };
     wal.append_record(Record { shard: ShardId(1), state, change: LogChange::Append { first_index: index, entries } });
+}
+
+fn write_entry(wal: &mut Wal, index: u64) {
+    append_entry(wal, index);
     let written = wal.start_write(false).unwrap()().unwrap();
     wal.complete_write(written);
 }
@@ -98,5 +103,40 @@ fn a_newer_format_is_refused() {
     let checksum = crc32fast::hash(&header[..HEADER_BYTES - 4]);
     header[HEADER_BYTES - 4..].copy_from_slice(&checksum.to_le_bytes());
     file.write_at(&header, 0).unwrap();
-    assert!(matches!(recover_log(&disk), Err(ConsensusError::UnsupportedVersion { version: 2, .. })));
+    assert!(matches!(recover_log(&disk), Err(ConsensusError::UnsupportedVersion { version: 3, .. })));
+}
+
+#[test]
+fn a_power_loss_during_a_write_keeps_all_earlier_frames() {
+    for seed in 0..200 {
+        let simulation = Simulation::new(seed);
+        let (disk, process) = (simulation.create_disk(), simulation.start_administrator());
+        let (mut wal, _) = recover_log(&disk).unwrap();
+        (0..2).for_each(|index| write_entry(&mut wal, index));
+        append_entry(&mut wal, 2);
+        let write = wal.start_write(false).unwrap();
+        process.get_runtime().spawn_blocking(Box::new(move || drop(write())));
+        process.kill_with_power_loss(&[&disk]);
+        let indexes = recover_log(&disk).unwrap().1;
+        assert!(indexes.starts_with(&[0, 1]), "seed {seed}: {indexes:?}");
+    }
+}
+
+#[test]
+fn entries_recovered_after_a_failed_sync_survive_a_power_loss() {
+    // The failed write is the first, the second and the third frame of a segment.
+    for (seed, entry_count) in (0..30).zip((3..6).cycle()) {
+        let disk = SimulatedDisk::new(seed);
+        let (mut wal, _) = recover_log(&disk).unwrap();
+        (0..entry_count).for_each(|index| write_entry(&mut wal, index));
+        append_entry(&mut wal, entry_count);
+        disk.set_syncs_failing(true);
+        assert!(wal.start_write(false).unwrap()().is_err());
+        disk.set_syncs_failing(false);
+        let (mut wal, mut expected) = recover_log(&disk).unwrap();
+        write_entry(&mut wal, 9);
+        expected.push(9);
+        disk.lose_power();
+        assert_eq!(recover_log(&disk).unwrap().1, expected, "seed {seed}");
+    }
 }

@@ -88,7 +88,7 @@ impl Group {
         self.forget_promotion();
         self.admission = Admission::default();
         self.raft.become_follower(self.raft.term, INVALID_ID);
-        self.raft.msgs.clear();
+        self.raft.get_messages_mut().clear();
         self.outbox.clear();
     }
 
@@ -298,14 +298,14 @@ impl Group {
             && predecessor_last > self.get_last_entry()
         {
             self.raft.handle_append_entries(&append);
-            self.raft.msgs.clear();
+            self.raft.get_messages_mut().clear();
         }
     }
 
     fn start_catching_up(&mut self, term: u64, target: EntryId, is_incomplete: [bool; REPLICA_COUNT]) {
         self.admission = Admission::CatchingUp { target, is_incomplete };
         self.raft.become_follower(term.max(self.raft.term), INVALID_ID);
-        self.raft.vote = self.raft.id;
+        self.raft.spend_vote();
     }
 
     /// The promotion is recorded together with the entries that justify it, or after them.

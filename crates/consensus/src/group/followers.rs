@@ -59,6 +59,10 @@ impl Group {
 
     /// Whether full disks leave this leader without a quorum that has space.
     pub fn is_out_of_space(&self) -> bool {
+        // A former leader hears nothing more about the disks of its peers.
+        if !self.is_raft_leader() {
+            return false;
+        }
         let is_full = |id| self.followers[get_rank(id)].is_disk_full;
         let usable_count = self.list_peer_ids().filter(|&id| !is_full(id) && self.is_reachable(id)).count();
         if self.disk_state == DiskState::Full {
@@ -133,7 +137,7 @@ impl Group {
         let transfer_number = 1 + self.followers.iter().map(|follower| follower.transfer_number).fold(0, u64::max);
         self.followers[get_rank(id)] = Follower { transfer_number, ..Follower::default() };
         let next_index = self.raft.raft_log.last_index() + 1;
-        let progress = self.raft.mut_prs().get_mut(id).expect("each replica has a progress");
+        let progress = self.raft.get_progress_mut(id);
         let recent_active = progress.recent_active;
         *progress = raft::Progress { recent_active, ..raft::Progress::new(next_index, MAX_INFLIGHT_APPEND_COUNT) };
         progress
@@ -147,7 +151,11 @@ impl Group {
     pub(super) fn request_transfer(&mut self, id: u64) {
         self.followers[get_rank(id)].silent_ticks = 0;
         if !self.is_sending_snapshot(id) {
-            self.raft.msgs.push(eraftpb::Message { msg_type: MessageType::MsgSnapshot, to: id, ..Default::default() });
+            self.raft.get_messages_mut().push(eraftpb::Message {
+                msg_type: MessageType::MsgSnapshot,
+                to: id,
+                ..Default::default()
+            });
         }
     }
 
@@ -158,7 +166,7 @@ impl Group {
     pub(super) fn start_transfer(&mut self, id: u64) -> Option<Transfer> {
         let applied = self.applied;
         let node_index = self.find_node_index(id).filter(|_| self.can_send_snapshot())?;
-        self.raft.mut_store().release_fetched_entries(u64::MAX);
+        self.raft.get_log_mut().release_fetched_entries(u64::MAX);
         self.reset_follower(id).become_snapshot(applied.index);
         let follower = &mut self.followers[get_rank(id)];
         follower.snapshot_index = applied.index;
@@ -195,7 +203,7 @@ impl Group {
     pub fn end_transfer(&mut self, transfer: &Transfer, is_complete: bool) {
         let Some(id) = self.find_transfer_receiver(transfer) else { return };
         if is_complete && self.is_raft_leader() {
-            self.raft.mut_prs().get_mut(id).expect("each replica has a progress").become_probe();
+            self.raft.get_progress_mut(id).become_probe();
             self.raft.send_append(id);
         } else {
             self.reset_follower(id).pause();

@@ -24,7 +24,7 @@ impl Group {
         let Some(id) = self.find_peer_id(node_index) else { return };
         self.witness.handle_restart(id);
         self.last_candidate.take_if(|(candidate_id, _)| *candidate_id == id);
-        self.raft.msgs.retain(|message| message.to != id);
+        self.raft.get_messages_mut().retain(|message| message.to != id);
         self.release_deferred_messages();
         self.outbox.retain(|(to, _)| *to != id);
         if self.is_raft_leader() {

@@ -15,7 +15,7 @@
 use pandofs_runtime::probe;
 
 use super::retention::TableState;
-use super::{EXTRA_ID, Group, GroupLog, create_raft, get_replicated_keys};
+use super::{EXTRA_ID, Group, GroupLog, RaftCore, get_replicated_keys};
 use crate::message::{EntryId, SnapshotReply, SnapshotRequest, SnapshotStep};
 use crate::wal::{HardState, LogChange, Wal};
 
@@ -111,8 +111,8 @@ impl Group {
     /// Replaces the log by an empty one that follows `applied`.
     fn reset_log(&mut self, applied: EntryId) {
         let state = HardState { commit_index: applied.index, ..self.get_hard_state() };
-        let mut raft = create_raft(self.raft.id, GroupLog::new(applied), state, applied.index);
-        raft.leader_id = self.raft.leader_id;
+        let mut raft = RaftCore::new(self.raft.id, GroupLog::new(applied), state, applied.index);
+        raft.replace_leader_id(self.raft.leader_id);
         self.raft = raft;
         self.applied = applied;
         self.needs_load = false;

@@ -106,8 +106,8 @@ impl Group {
 
     fn append_proposals(&mut self, data: Vec<Bytes>) {
         let mut entries: Vec<_> = data.into_iter().map(|data| eraftpb::Entry { data, ..Default::default() }).collect();
-        assert!(self.raft.append_entry(&mut entries), "Raft has no limit on uncommitted entries");
-        self.raft.bcast_append();
+        self.raft.append_proposals(&mut entries);
+        self.raft.broadcast_append();
     }
 
     /// Whether there are proposals for [`Self::append_queued_proposals`]. A busy shard of a busy node has one append in flight.

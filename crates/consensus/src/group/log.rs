@@ -121,7 +121,7 @@ impl GroupLog {
     pub fn read_suffix(&self, last: EntryId, commit_index: u64, byte_count: u64) -> (EntryId, Vec<Entry>) {
         let index = if self.get_term(last.index) == Some(last.term) { last.index } else { commit_index };
         let index = index.clamp(self.base.index, self.last_index);
-        let entries = self.entries(index + 1, self.last_index + 1, byte_count, GetEntriesContext::empty(false));
+        let entries = self.entries(index + 1, self.last_index + 1, byte_count, GetEntriesContext::empty(true));
         (
             EntryId { term: self.get_term(index).unwrap_or(0), index },
             entries.iter().flatten().map(Entry::from_raft).collect(),
@@ -203,7 +203,7 @@ impl Storage for GroupLog {
         low: u64,
         high: u64,
         max_size: impl Into<Option<u64>>,
-        _context: GetEntriesContext,
+        context: GetEntriesContext,
     ) -> raft::Result<Vec<eraftpb::Entry>> {
         let (max_size, mut byte_count) = (max_size.into().unwrap_or(u64::MAX), 0);
         let available = (low..high).map_while(|index| Some(self.get_entry(index)?.into_raft(index)));
@@ -216,6 +216,7 @@ impl Storage for GroupLog {
         if !entries.is_empty() {
             return Ok(entries);
         }
+        assert!(context.can_async(), "unapplied entry {low} is not in memory");
         if self.fetched.as_ref().is_some_and(|(first_index, _)| *first_index == low) {
             // The read failed, so the follower receives a snapshot instead.
             return Err(StorageError::Compacted.into());

@@ -1,8 +1,6 @@
 //! One replica of one shard.
 //!
-//! The Raft id of a replica is 1 plus its rank in the shard's [`Placement`]. The group drives `raft::Raft` directly
-//! instead of through `RawNode`, which applies an entry only when it is durable locally, and delays every message of a
-//! follower until the end of the current write.
+//! The Raft id of a replica is 1 plus its rank in the shard's [`Placement`].
 
 mod accepted_loss;
 mod admission;
@@ -16,6 +14,7 @@ mod lag;
 mod leadership;
 mod log;
 mod placement;
+mod raft_core;
 mod retention;
 mod succession;
 #[cfg(test)]
@@ -38,9 +37,9 @@ use pandofs_runtime::probe;
 use pandofs_storage::Table;
 use pandofs_transport::{Placement, REPLICA_COUNT, ShardId, SiteMap};
 use raft::eraftpb::{self, MessageType};
-use raft::{INVALID_ID, Raft, StateRole};
+use raft::{INVALID_ID, StateRole};
+use raft_core::RaftCore;
 pub use retention::{get_replicated_keys, load_applied_entry};
-use succession::get_election_ticks;
 use verification::Verification;
 use witness::{Stop, Witness};
 
@@ -79,7 +78,7 @@ pub enum Event {
 pub struct Group {
     pub shard: ShardId,
     placement: Placement,
-    raft: Raft<GroupLog>,
+    raft: RaftCore,
     table: Table,
     applied: EntryId,
     needs_load: bool,
@@ -148,30 +147,6 @@ fn get_id(rank: usize) -> u64 {
     rank as u64 + 1
 }
 
-fn create_raft(id: u64, log: GroupLog, state: HardState, applied_index: u64) -> Raft<GroupLog> {
-    let config = raft::Config {
-        id,
-        heartbeat_tick: 1,
-        election_tick: LEASE_TICKS,
-        // A range of one value keeps the crate's unseeded generator from having any effect.
-        min_election_tick: get_election_ticks(id),
-        max_election_tick: get_election_ticks(id) + 1,
-        max_size_per_msg: MAX_APPEND_BYTES,
-        max_inflight_msgs: MAX_INFLIGHT_APPEND_COUNT,
-        check_quorum: true,
-        pre_vote: true,
-        // The commit index travels with the next append or heartbeat.
-        skip_bcast_commit: true,
-        ..Default::default()
-    };
-    let logger = slog::Logger::root(slog::Discard, slog::o!());
-    let mut raft = Raft::new(&config, log, &logger).expect("the configuration is valid");
-    (raft.term, raft.vote) = (state.term, state.vote);
-    raft.raft_log.committed = state.commit_index.max(applied_index);
-    raft.raft_log.applied = applied_index;
-    raft
-}
-
 impl Group {
     /// `log` is the result of the replay, and `applied` that of [`load_applied_entry`].
     pub fn recover(
@@ -202,7 +177,7 @@ impl Group {
         let mut group = Self {
             shard,
             placement,
-            raft: create_raft(get_id(rank), log, state, applied.index),
+            raft: RaftCore::new(get_id(rank), log, state, applied.index),
             table,
             applied,
             needs_load: true,
@@ -339,7 +314,7 @@ impl Group {
 
     fn step_raft(&mut self, message: eraftpb::Message) {
         let term = self.raft.term;
-        self.raft.step(message).expect("only proposals can fail");
+        self.raft.handle_message(message);
         self.is_rebuilding &= !self.is_raft_leader();
         self.last_candidate.take_if(|_| self.raft.leader_id != INVALID_ID);
         self.has_seen_leader |= self.raft.leader_id != INVALID_ID;
@@ -376,13 +351,13 @@ impl Group {
 
     fn write_entries(&mut self, first_index: u64, entries: Vec<Entry>, wal: &mut Wal) {
         probe!("consensus.log_suffix_replaced" if self.get_log().get_entry(first_index).is_some());
-        self.raft.mut_store().append_entries(first_index, &entries, wal.get_current_segment());
+        self.raft.get_log_mut().append_entries(first_index, &entries, wal.get_current_segment());
         self.write_record(LogChange::Append { first_index, entries }, wal);
     }
 
     pub fn handle_durable_position(&mut self, durable_position: u64) {
         while let Some((_, last)) = self.unsynced_appends.pop_front_if(|(position, _)| *position <= durable_position) {
-            self.raft.on_persist_entries(last.index, last.term);
+            self.raft.mark_persisted(last);
         }
         self.unsynced_vote_position.take_if(|position| *position <= durable_position);
         self.continue_install(durable_position);
@@ -397,7 +372,7 @@ impl Group {
         if let Some(first) = unstable.first() {
             let last = self.get_last_entry();
             self.write_entries(first.index, unstable.iter().map(Entry::from_raft).collect(), wal);
-            self.raft.raft_log.stable_entries(last.index, last.term);
+            self.raft.mark_stable(last);
             self.unsynced_appends.push_back((self.recorded_position, last));
         } else if (HardState { commit_index: self.recorded_state.commit_index, ..self.get_hard_state() })
             != self.recorded_state
@@ -405,7 +380,7 @@ impl Group {
             self.write_record(LogChange::None, wal);
         }
 
-        let mut raft_messages = mem::take(&mut self.raft.msgs);
+        let mut raft_messages = mem::take(self.raft.get_messages_mut());
         for message in raft_messages.drain(..) {
             if message.to == EXTRA_ID && !self.has_learner() {
                 continue;
@@ -415,7 +390,7 @@ impl Group {
                 self.send_message(message.to, message.term, self.convert_body(&message));
             }
         }
-        self.raft.msgs = raft_messages;
+        *self.raft.get_messages_mut() = raft_messages;
         self.defer_messages(now);
         let request_position = if self.is_verified() { 0 } else { self.recorded_position };
         for (to, message) in self.outbox.drain(..) {
@@ -461,7 +436,7 @@ impl Group {
         let index = self.applied.index + 1;
         let Entry { term, data } = self.get_log().get_entry(index).expect("unapplied entries are in memory");
         self.applied = EntryId { term, index };
-        self.raft.raft_log.applied = index;
+        self.raft.mark_applied(index);
         if let Some(leadership) = &mut self.leadership {
             leadership.unapplied_bytes -= data.len() as u64;
         }

@@ -21,7 +21,7 @@ use pandofs_transport::{Placement, Replica, ReplicaMove, SiteMap};
 use raft::INVALID_ID;
 
 use super::retention::TableState;
-use super::{EXTRA_ID, Group, GroupLog, create_raft, get_id, get_rank};
+use super::{EXTRA_ID, Group, get_id, get_rank};
 use crate::wal::{HardState, LogChange, Record, Wal};
 
 /// No packed command has this length.
@@ -73,7 +73,7 @@ impl Group {
             EXTRA_ID => previous.replica_move != placement.replica_move,
             _ => previous.replicas[get_rank(id)] != placement.replicas[get_rank(id)],
         };
-        self.raft.msgs.retain(|message| !is_replaced(message.to));
+        self.raft.get_messages_mut().retain(|message| !is_replaced(message.to));
         self.release_deferred_messages();
         self.outbox.retain(|(to, _)| !is_replaced(*to));
         if self.raft.id != get_id(rank) {
@@ -99,10 +99,7 @@ impl Group {
     }
 
     fn change_id(&mut self, id: u64) {
-        let mut raft = create_raft(id, GroupLog::default(), self.get_hard_state(), 0);
-        mem::swap(&mut raft.raft_log, &mut self.raft.raft_log);
-        raft.become_follower(raft.term, INVALID_ID);
-        self.raft = raft;
+        self.raft.change_id(id, self.get_hard_state());
         self.outbox.clear();
     }
 

@@ -89,7 +89,7 @@ impl Group {
             .min(self.get_replicated_index().max(log.find_last_index_before(first_segment)))
             .min(catch_up_index.max(log.find_last_index_before(first_catch_up_segment)));
         let is_predecessor = self.is_predecessor();
-        let log = self.raft.mut_store();
+        let log = self.raft.get_log_mut();
         log.trim_entries(last_index);
         if !is_predecessor {
             log.release_fetched_entries(fetched_index);
@@ -108,17 +108,17 @@ impl Group {
     pub fn evict_entries(&mut self, byte_count: u64) {
         let evictable_index = self.applied.index.min(self.raft.raft_log.persisted);
         let replicated_index = self.get_replicated_index();
-        self.raft.mut_store().evict_entries(evictable_index.min(replicated_index), 0);
-        self.raft.mut_store().evict_entries(evictable_index, byte_count);
+        self.raft.get_log_mut().evict_entries(evictable_index.min(replicated_index), 0);
+        self.raft.get_log_mut().evict_entries(evictable_index, byte_count);
     }
 
     pub fn complete_fetch(&mut self, first_index: u64, records: Vec<Record>) {
         self.is_fetching = false;
         if self.is_raft_leader() || self.is_predecessor() {
-            self.raft.mut_store().store_fetched_records(first_index, records);
+            self.raft.get_log_mut().store_fetched_records(first_index, records);
         }
         if self.is_raft_leader() {
-            self.raft.bcast_append();
+            self.raft.broadcast_append();
         }
     }
 }

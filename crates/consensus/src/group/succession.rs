@@ -8,8 +8,6 @@
 //! progress: a replica whose term or vote is not durable neither campaigns nor grants a pre-vote, and it tells its
 //! candidate to keep waiting.
 
-use std::mem;
-
 use pandofs_runtime::probe;
 use raft::eraftpb::{self, MessageType};
 use raft::{INVALID_ID, StateRole};
@@ -42,11 +40,11 @@ impl Group {
             if !self.is_raft_leader() && self.raft.election_elapsed >= LEASE_TICKS {
                 self.abandon_leader();
             }
-            self.raft.tick();
+            self.raft.handle_tick();
             self.campaign_at_start();
             self.campaign_without_timeout();
         } else {
-            self.raft.election_elapsed += 1;
+            self.raft.set_election_elapsed(self.raft.election_elapsed + 1);
         }
     }
 
@@ -56,7 +54,7 @@ impl Group {
         let (_, rejection_count, _) = self.raft.prs().tally_votes();
         if self.raft.state == StateRole::Candidate && term == self.raft.term && rejection_count == 0 {
             probe!("consensus.slow_vote_awaited");
-            self.raft.election_elapsed = 0;
+            self.raft.set_election_elapsed(0);
             for id in self.list_peer_ids().filter(|&id| id != from) {
                 self.send_message(
                     id,
@@ -92,7 +90,7 @@ impl Group {
 
     /// Of the two followers, the one with the lower rank campaigns at once.
     fn abandon_leader(&mut self) {
-        let leader_id = mem::replace(&mut self.raft.leader_id, INVALID_ID);
+        let leader_id = self.raft.replace_leader_id(INVALID_ID);
         if leader_id != INVALID_ID {
             self.is_campaigning = self.list_peer_ids().all(|id| id == leader_id || self.raft.id < id);
         }

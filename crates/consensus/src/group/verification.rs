@@ -102,7 +102,7 @@ impl Group {
             // An old disk may lack a vote in `term`.
             self.raft.become_follower(term, INVALID_ID);
             if self.raft.vote == INVALID_ID {
-                self.raft.vote = self.raft.id;
+                self.raft.spend_vote();
             }
         }
     }

@@ -132,8 +132,8 @@ impl Metrics {
     }
 
     fn encode_nodes(&self, encoder: &mut DescriptorEncoder) -> fmt::Result {
-        let is_up = |node: &NodeReport| !matches!(node.state, NodeState::Unreachable | NodeState::Failed);
-        let series = self.report.list_nodes().map(|(site, node)| (get_labels(site, node), Some(is_up(node).into())));
+        let series =
+            self.report.list_nodes().map(|(site, node)| (get_labels(site, node), Some(node.is_running().into())));
         encode_family(encoder, Gauge, "node_up", "1 if the node answers and no disk error has stopped it", series)?;
         let series = self
             .list_answering_nodes()

@@ -38,10 +38,11 @@ pub(crate) enum Effect {
     Links,
     Lag,
     ReadOnly,
+    NoSpace,
 }
 
 impl Effect {
-    pub const ALL: [Self; 4] = [Self::Redundancy, Self::Links, Self::Lag, Self::ReadOnly];
+    pub const ALL: [Self; 5] = [Self::NoSpace, Self::Redundancy, Self::Links, Self::Lag, Self::ReadOnly];
 
     pub fn get_description(self) -> &'static str {
         match self {
@@ -49,6 +50,7 @@ impl Effect {
             Self::Links => "links are down",
             Self::Lag => "replication lags",
             Self::ReadOnly => "writes are refused",
+            Self::NoSpace => "full disks refuse writes",
         }
     }
 }
@@ -62,7 +64,7 @@ struct NodeRule {
     action: &'static str,
 }
 
-const NODE_RULES: [NodeRule; 12] = [
+const NODE_RULES: [NodeRule; 10] = [
     NodeRule {
         severity: Degraded,
         description: "no answer",
@@ -80,18 +82,6 @@ const NODE_RULES: [NodeRule; 12] = [
         description: "stopped by a disk error",
         is_affected: |node, _| node.state == NodeState::Failed,
         action: "Replace the disk, and start the node with an empty data directory, one node at a time.",
-    },
-    NodeRule {
-        severity: Degraded,
-        description: "metadata disk full",
-        is_affected: |node, _| node.state == NodeState::DiskFull,
-        action: FULL_DISK_ACTION,
-    },
-    NodeRule {
-        severity: Degraded,
-        description: "disk full, so file data is refused",
-        is_affected: |node, _| node.data.is_some_and(|data| data.is_full),
-        action: FULL_DISK_ACTION,
     },
     NodeRule {
         severity: Degraded,
@@ -114,9 +104,7 @@ const NODE_RULES: [NodeRule; 12] = [
     NodeRule {
         severity: Healthy,
         description: "disk more than 90% full",
-        is_affected: |node, _| {
-            node.state != NodeState::DiskFull && node.get_disk_utilization() > Some(MAX_DISK_UTILIZATION)
-        },
+        is_affected: |node, _| !node.has_full_disk() && node.get_disk_utilization() > Some(MAX_DISK_UTILIZATION),
         action: FULL_DISK_ACTION,
     },
     NodeRule {
@@ -249,6 +237,7 @@ fn list_site_problems(site: &SiteReport, now: f64) -> Vec<Problem> {
             "Keep the disks of those nodes until the check has ended.",
         ));
     }
+    problems.extend(describe_full_disks(site));
     for rule in &NODE_RULES {
         let names = format_names(site.nodes.iter().filter(|node| (rule.is_affected)(node, now)).map(|node| &node.name));
         if !names.is_empty() {
@@ -256,6 +245,23 @@ fn list_site_problems(site: &SiteReport, now: f64) -> Vec<Problem> {
         }
     }
     problems
+}
+
+fn describe_full_disks(site: &SiteReport) -> impl Iterator<Item = Problem> {
+    // A write needs two of its three replicas, and any two nodes share chunks.
+    let is_unusable =
+        |node: &&NodeReport| node.membership == Membership::Active && (node.has_full_disk() || !node.is_running());
+    let effect = if site.nodes.iter().filter(is_unusable).count() >= 2 { Effect::NoSpace } else { Effect::Redundancy };
+    let metadata_names = format_names(site.list_nodes_in_state(NodeState::DiskFull).map(|node| &node.name));
+    let data_nodes = site.nodes.iter().filter(|node| node.data.is_some_and(|data| data.is_full));
+    let data_names = format_names(data_nodes.map(|node| &node.name));
+    [("metadata disk full", metadata_names), ("disk full, so file data is refused", data_names)]
+        .into_iter()
+        .filter(|(_, names)| !names.is_empty())
+        .map(move |(description, names)| Problem {
+            effect,
+            ..Problem::new(Degraded, &site.name, format!("{description}: {names}"), FULL_DISK_ACTION)
+        })
 }
 
 /// Gives the cause for the first node.
@@ -455,6 +461,19 @@ mod tests {
         sites[0].nodes[1].unreachable_nodes = vec!["austin-2".into(), "munich-1".into()];
         let expected = "Degraded austin: no working link between nodes: austin-1 to austin-2, austin-1 to munich-1";
         assert_eq!(list_lines(&sites), [expected]);
+    }
+
+    #[test]
+    fn one_full_disk_reduces_redundancy_and_two_refuse_writes() {
+        for (full_count, expected) in [
+            (1, "every site serves calls, but redundancy is reduced at austin;"),
+            (2, "every site serves reads, but full disks refuse writes at austin;"),
+        ] {
+            let mut sites = create_sites(1, 3);
+            sites[0].nodes[..full_count].iter_mut().for_each(|node| node.state = NodeState::DiskFull);
+            let summary = ClusterReport::new(0.0, sites, Vec::new(), Vec::new()).summary;
+            assert!(summary.starts_with(expected), "{summary}");
+        }
     }
 
     #[test]

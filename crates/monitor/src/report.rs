@@ -165,6 +165,15 @@ impl SiteReport {
 }
 
 impl NodeReport {
+    /// Whether the node answers, and no disk error has stopped it.
+    pub fn is_running(&self) -> bool {
+        !matches!(self.state, NodeState::Unreachable | NodeState::Failed)
+    }
+
+    pub(crate) fn has_full_disk(&self) -> bool {
+        self.state == NodeState::DiskFull || self.data.is_some_and(|data| data.is_full)
+    }
+
     /// The used share of the disk, from 0 to 1.
     pub fn get_disk_utilization(&self) -> Option<f64> {
         let disk = self.disk.filter(|disk| disk.total_bytes > 0)?;
@@ -188,8 +197,10 @@ fn describe_verdict(verdict: Verdict, sites: &[SiteReport], problems: &[Problem]
                 let names = format_names(sites.iter().filter(is_named).map(|site| &site.name));
                 (!names.is_empty()).then(|| format!("{} at {names}", effect.get_description()))
             };
+            let is_out_of_space = problems.iter().any(|problem| problem.effect == Effect::NoSpace);
             format!(
-                "every site serves calls, but {}",
+                "every site serves {}, but {}",
+                if is_out_of_space { "reads" } else { "calls" },
                 Vec::from_iter(Effect::ALL.into_iter().filter_map(describe_effect)).join(", and ")
             )
         }

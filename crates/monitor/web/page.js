@@ -28,7 +28,7 @@ const createBadge = (state, text) => createElement("span", { class: `badge ${sta
 const createSiteLabel = (name, siteIndex) => [createElement("span", { class: "dot", siteIndex }), createElement("b", {}, name)];
 const formatIdentifier = (identifier) => identifier.replaceAll("_", " ");
 const sumValues = (values) => values.reduce((total, value) => total + value, 0);
-const countUpNodes = (nodes) => nodes.filter((node) => node.state === "up").length;
+const countUpNodes = (nodes) => nodes.filter((node) => !["unreachable", "failed"].includes(node.state)).length;
 const getDiskPercent = ({ disk }) => Math.ceil(100 * (1 - disk.available_bytes / disk.total_bytes));
 
 function createVerdict({ verdict, summary, problems }) {

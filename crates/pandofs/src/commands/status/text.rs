@@ -1,7 +1,7 @@
 //! The status of a cluster for a reader: the verdict, the lag, each site, then each problem with its action.
 
 use indicatif::HumanBytes;
-use pandofs_monitor::{ClusterReport, LossReport, NodeState, Problem, SiteReport, Verdict, format_duration};
+use pandofs_monitor::{ClusterReport, LossReport, Problem, SiteReport, Verdict, format_duration};
 use pandofs_server::ChunkStatus;
 
 use crate::output::{format_rows, format_table};
@@ -74,7 +74,7 @@ fn format_site(site: &SiteReport) -> [String; 6] {
     let utilization = site.nodes.iter().filter_map(|node| node.get_disk_utilization()).reduce(f64::max);
     [
         site.name.clone(),
-        format!("{} of {}", site.list_nodes_in_state(NodeState::Up).count(), site.nodes.len()),
+        format!("{} of {}", site.nodes.iter().filter(|node| node.is_running()).count(), site.nodes.len()),
         format_if_known(utilization.map(|share| format!("{}%", (100.0 * share).ceil()))),
         format_if_known(site.tombstone_count),
         sum_bytes(|data| data.stored_bytes),

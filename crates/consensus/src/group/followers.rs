@@ -59,10 +59,6 @@ impl Group {
 
     /// Whether full disks leave this leader without a quorum that has space.
     pub fn is_out_of_space(&self) -> bool {
-        // A former leader hears nothing more about the disks of its peers.
-        if !self.is_raft_leader() {
-            return false;
-        }
         let is_full = |id| self.followers[get_rank(id)].is_disk_full;
         let usable_count = self.list_peer_ids().filter(|&id| !is_full(id) && self.is_reachable(id)).count();
         if self.disk_state == DiskState::Full {
@@ -84,7 +80,8 @@ impl Group {
             if is_leader {
                 follower.lag.handle_tick(matched_index, self.raft.raft_log.committed);
             } else {
-                follower.lag = Lag::default();
+                // Only a leader hears about the disks of its peers, so a later term must not start with these reports.
+                (follower.lag, follower.is_disk_full) = (Lag::default(), false);
             }
             let is_stable = follower.is_available() && matched_index >= follower.target_index;
             follower.stable_ticks = if is_stable { follower.stable_ticks + 1 } else { 0 };

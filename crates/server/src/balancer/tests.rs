@@ -57,6 +57,10 @@ fn count_moves_from(map: &SiteMap, sources: &[u16]) -> usize {
     map.placements.iter().filter_map(find_move_source).filter(|source| sources.contains(source)).count()
 }
 
+fn has_predecessor(placement: &Placement) -> bool {
+    matches!(placement.replica_move, Some(ReplicaMove::Promoting { .. }))
+}
+
 fn run_until_stable(mut map: SiteMap, dead_indexes: &[u16]) -> SiteMap {
     for _ in 0..1000 {
         let observe = |index| observe_node(&map, index, dead_indexes.contains(&index));
@@ -129,13 +133,13 @@ fn a_predecessor_is_kept_until_each_peer_can_admit_its_dead_successor() {
         let mut observations = Vec::from_iter((0..4).map(|index| observe_node(&map, index, index == 3)));
         observations[1].status.as_mut().unwrap().groups[0].can_admit_successor = can_admit_successor;
         let planned = plan_map(&create_layout(4), &map, &observations, 0);
-        assert_eq!(planned.placements[0].replica_move.is_none(), can_admit_successor);
+        assert_eq!(has_predecessor(&planned.placements[0]), !can_admit_successor);
     }
 }
 
 #[test]
 fn the_promotion_of_a_silent_draining_successor_ends_before_its_timeout() {
-    for (state, is_silent, can_admit_successor, expected_move_count) in [
+    for (state, is_silent, can_admit_successor, expected_count) in [
         (NodeState::Active, true, true, 1),
         (NodeState::Draining, false, true, 1),
         (NodeState::Draining, true, false, 1),
@@ -149,8 +153,9 @@ fn the_promotion_of_a_silent_draining_successor_ends_before_its_timeout() {
         observations[1].status.as_mut().unwrap().groups[0].can_admit_successor = can_admit_successor;
         observations[3].status.as_mut().unwrap().groups[0].is_voter = false;
         observations[3].status.take_if(|_| is_silent);
-        let move_count = plan_map(&create_layout(4), &map, &observations, 0).count_moves();
-        assert_eq!(move_count, expected_move_count, "state={state:?} is_silent={is_silent}");
+        let planned = plan_map(&create_layout(4), &map, &observations, 0);
+        let promotion_count = planned.placements.iter().filter(|placement| has_predecessor(placement)).count();
+        assert_eq!(promotion_count, expected_count, "state={state:?} is_silent={is_silent}");
     }
 }
 

@@ -5,6 +5,7 @@
 //! assignment supersedes those that it observed, which keep their slots without a value. The state is therefore bounded
 //! by the number of sites, and [`AccessRegister::merge`] is commutative, associative and idempotent.
 
+mod restrictions;
 mod union_access;
 
 use std::cmp::Reverse;
@@ -14,6 +15,7 @@ use pandofs_types::SiteId;
 use serde::{Deserialize, Serialize};
 use smallvec::{SmallVec, smallvec};
 
+pub use self::restrictions::{RestrictionScope, Restrictions};
 pub use self::union_access::UnionAccess;
 use crate::attributes::Priority;
 use crate::{AccessClass, Inode, Timestamp};
@@ -69,6 +71,8 @@ pub enum AssignmentKind {
     FileCall,
     /// Only in the ids that a call has observed: a [`UnionAccess`].
     UnionAccess,
+    /// Likewise: a cause of [`Restrictions`].
+    Restriction,
 }
 
 impl AssignmentId {
@@ -198,6 +202,7 @@ pub struct AccessRegister {
     detached_copies: Vec<Inode>,
     /// Of a directory. Sorted by site.
     union_accesses: Vec<(Timestamp, UnionAccess)>,
+    restrictions: Restrictions,
 }
 
 impl Default for AccessRegister {
@@ -212,11 +217,20 @@ impl AccessRegister {
         StoredRegister::Initial(value).into()
     }
 
+    /// The register that only records `restrictions`.
+    pub fn from_restrictions(restrictions: Restrictions) -> Self {
+        Self { restrictions, ..Self::default() }
+    }
+
+    pub fn get_restrictions(&self) -> &Restrictions {
+        &self.restrictions
+    }
+
     /// The value of a union with these `members`, oldest first. It gives nobody access that one of them denies.
     pub fn combine_members<'a>(members: impl Iterator<Item = &'a Self> + Clone) -> Ownership {
-        combine_strictly(members.clone().filter_map(|each| each.resolve_member(members.clone())))
-            .map(|each| each.value)
-            .unwrap_or_default()
+        let combined = combine_strictly(members.clone().filter_map(|each| each.resolve_member(members.clone())));
+        let value = combined.map(|each| each.value).unwrap_or_default();
+        members.fold(value, |value, member| member.restrictions.restrict_ownership(value))
     }
 
     /// The timestamp of the newest current assignment of `members` that gives other access than their union does.
@@ -232,7 +246,8 @@ impl AccessRegister {
 
     /// What users see of an inode that is in no union.
     pub fn get_value(&self) -> Ownership {
-        self.resolve_member(iter::empty()).map(|each| each.value).unwrap_or_default()
+        self.restrictions
+            .restrict_ownership(self.resolve_member(iter::empty()).map(|each| each.value).unwrap_or_default())
     }
 
     /// The owner and the group that the newest change of each has chosen, and the mode that all current assignments allow. If
@@ -288,10 +303,16 @@ impl AccessRegister {
         self.list_current().map(|each| (each.id.priority.get_timestamp(), each.value, each.id.kind, each.id_changes))
     }
 
-    /// The timestamp of the newest current assignment that differs from the value, if concurrent ones disagree.
+    /// The timestamp of the newest current assignment that differs from the value, if concurrent ones disagree. Otherwise
+    /// that of the cause of a restriction that changes the value.
     pub fn find_overridden_assignment(&self) -> Option<Timestamp> {
         let value = self.get_assigned_value();
-        self.list_current_assignments().filter(|(_, assigned, ..)| *assigned != value).max()?.0
+        match self.list_current_assignments().filter(|(_, assigned, ..)| *assigned != value).max() {
+            Some((timestamp, ..)) => timestamp,
+            None => Some(
+                self.restrictions.find_effective().filter(|(scope, _)| scope.restrict_ownership(value) != value)?.1,
+            ),
+        }
     }
 
     /// What an assignment of `new` at this site observes, if users see the value `shown`.
@@ -304,7 +325,12 @@ impl AccessRegister {
         let previous = self.resolve_assignments().map(|each| each.id_changes).unwrap_or_default();
         let id_update = IdUpdate { previous, changes_uid: new.uid != shown.uid, changes_gid: new.gid != shown.gid };
         ObservedOwnership {
-            ids: self.list_current_ids().into_iter().chain(self.list_union_access_ids()).collect(),
+            ids: self
+                .list_current_ids()
+                .into_iter()
+                .chain(self.list_union_access_ids())
+                .chain(self.restrictions.list_effective_ids())
+                .collect(),
             kind,
             id_update,
             excluded_copies: self.detached_copies.clone(),
@@ -327,6 +353,9 @@ impl AccessRegister {
                 AssignmentId { priority: Priority::Assigned(at), kind: AssignmentKind::UnionAccess } => {
                     self.merge_union_access(at, &UnionAccess::default())
                 }
+                AssignmentId { priority: Priority::Assigned(cause), kind: AssignmentKind::Restriction } => {
+                    self.restrictions.lift_cause(cause)
+                }
                 _ => self.merge_assignment(Assignment::new(id, None)),
             }
         }
@@ -335,6 +364,7 @@ impl AccessRegister {
     pub fn merge(&mut self, other: &Self) {
         other.assignments.iter().for_each(|&assignment| self.merge_assignment(assignment));
         other.union_accesses.iter().for_each(|(timestamp, access)| self.merge_union_access(*timestamp, access));
+        self.restrictions.merge(&other.restrictions);
     }
 
     /// The kind of a call on this file. A register that has dropped its inherited assignments must drop later ones too.
@@ -345,11 +375,11 @@ impl AccessRegister {
 
     /// The register of a conflict copy.
     pub(crate) fn to_inherited(&self) -> Self {
-        self.inherit_assignments(|_| true)
+        Self { restrictions: self.restrictions.clone(), ..self.inherit_assignments(|_| true) }
     }
 
-    /// Like [`Self::to_inherited`], without what this file has inherited itself. That reaches it by the operations of another
-    /// record, so its copies would depend on the order of the merges.
+    /// Like [`Self::to_inherited`], without the restrictions and what this file has inherited itself. Those do not reach it by
+    /// calls on this record, so its copies would depend on the order of the merges.
     pub(crate) fn to_inherited_calls(&self) -> Self {
         self.inherit_assignments(AssignmentId::is_assigned)
     }
@@ -364,7 +394,12 @@ impl AccessRegister {
     }
 
     fn from_assignments(assignments: SmallVec<[Assignment; 1]>) -> Self {
-        Self { assignments, detached_copies: Vec::new(), union_accesses: Vec::new() }
+        Self {
+            assignments,
+            detached_copies: Vec::new(),
+            union_accesses: Vec::new(),
+            restrictions: Restrictions::default(),
+        }
     }
 
     pub fn get_detached_copies(&self) -> &[Inode] {
@@ -422,6 +457,7 @@ enum StoredRegister {
     /// With the detached copies.
     Extended(Vec<(Assignment, IdChanges)>, Vec<Inode>),
     Member(Vec<(Assignment, IdChanges)>, Vec<(Timestamp, UnionAccess)>),
+    Restricted(Vec<(Assignment, IdChanges)>, Vec<Inode>, Vec<(Timestamp, UnionAccess)>, Restrictions),
 }
 
 impl From<StoredRegister> for AccessRegister {
@@ -438,6 +474,9 @@ impl From<StoredRegister> for AccessRegister {
             StoredRegister::Slots(assignments) => return Self::from_assignments(assignments),
             StoredRegister::Extended(slots, detached_copies) => return Self { detached_copies, ..from_slots(slots) },
             StoredRegister::Member(slots, union_accesses) => return Self { union_accesses, ..from_slots(slots) },
+            StoredRegister::Restricted(slots, detached_copies, union_accesses, restrictions) => {
+                return Self { detached_copies, union_accesses, restrictions, ..from_slots(slots) };
+            }
         };
         let id = AssignmentId { priority, kind: AssignmentKind::Initial };
         Self::from_assignments(smallvec![Assignment::new(id, Some(value))])
@@ -445,9 +484,11 @@ impl From<StoredRegister> for AccessRegister {
 }
 
 impl From<AccessRegister> for StoredRegister {
-    fn from(AccessRegister { assignments, detached_copies, union_accesses }: AccessRegister) -> Self {
+    fn from(AccessRegister { assignments, detached_copies, union_accesses, restrictions }: AccessRegister) -> Self {
         let list_slots = || assignments.iter().map(|each| (*each, each.id_changes)).collect();
-        if !union_accesses.is_empty() {
+        if !restrictions.is_empty() {
+            return Self::Restricted(list_slots(), detached_copies, union_accesses, restrictions);
+        } else if !union_accesses.is_empty() {
             return Self::Member(list_slots(), union_accesses);
         } else if !detached_copies.is_empty() || assignments.iter().any(|each| each.id_changes != IdChanges::default())
         {

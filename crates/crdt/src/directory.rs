@@ -31,8 +31,8 @@ pub struct PlacementTimestamp {
 }
 
 impl PlacementTimestamp {
-    fn get_author(&self) -> SiteId {
-        self.pin.map_or(self.base, |(_, pinned_at)| pinned_at).origin
+    pub(crate) fn get_operation_timestamp(&self) -> Timestamp {
+        self.pin.map_or(self.base, |(_, pinned_at)| pinned_at)
     }
 }
 
@@ -181,8 +181,8 @@ impl DirectoryRecord {
     /// The placement that `origin` must retract when it adds another. The bottom placement is never retracted.
     pub(crate) fn find_excess_placement(&self, origin: SiteId, horizon: u64) -> Option<PlacementTimestamp> {
         let timestamps = self.placements.iter().skip(1).map(|placement| placement.timestamp);
-        let mut unstable =
-            timestamps.filter(|timestamp| timestamp.base.time > horizon && timestamp.get_author() == origin);
+        let mut unstable = timestamps
+            .filter(|timestamp| timestamp.base.time > horizon && timestamp.get_operation_timestamp().origin == origin);
         unstable.next().filter(|_| 1 + unstable.count() >= MAX_UNSTABLE_PLACEMENTS)
     }
 }

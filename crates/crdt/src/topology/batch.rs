@@ -12,7 +12,7 @@ use pandofs_runtime::{HashMap, probe};
 
 use super::child_index::PlacementKey;
 use super::{PREFETCH_COUNT, StateChange, Topology, TopologyChanges, UnionChange, create_claim};
-use crate::{ClaimChange, DirectoryRecord, DirectoryState, DiscardedMove, Inode, Location, Placement};
+use crate::{ClaimChange, DirectoryRecord, DirectoryState, DiscardedMove, Inode, Location, Placement, Relocation};
 
 /// Each evaluation of the dependent records can reach further ones. After this many, all records are dependent.
 const MAX_PARTIAL_EVALUATIONS: usize = 4;
@@ -106,6 +106,10 @@ pub struct MergeEffects {
     pub unions: Vec<UnionChange>,
     /// The moves that the merge discards, and possibly earlier ones of the directories that it changes.
     pub discarded_moves: Vec<DiscardedMove>,
+    /// Those by the placements that the merge pops.
+    pub relocations: Vec<Relocation>,
+    /// The parent of each directory that the dependent records reach. Any other changed record is at its newest placement.
+    pub parents: Vec<(Inode, Inode)>,
 }
 
 /// The caller [checks](Self::check_next_records) all records, [evaluates](Self::evaluate_dependent_records) the dependent
@@ -122,6 +126,8 @@ pub struct MergeBatch {
     walks: HashMap<Inode, Inode>,
     dependent_changes: TopologyChanges,
     discarded_moves: Vec<DiscardedMove>,
+    relocations: Vec<Relocation>,
+    parents: Vec<(Inode, Inode)>,
 }
 
 impl MergeBatch {
@@ -145,6 +151,8 @@ impl MergeBatch {
             walks: HashMap::with_capacity_and_hasher(2 * updates.len(), Default::default()),
             dependent_changes: TopologyChanges::default(),
             discarded_moves: Vec::new(),
+            relocations: Vec::new(),
+            parents: Vec::new(),
             updates,
         };
         batch.group_by_parents();
@@ -202,6 +210,9 @@ impl MergeBatch {
             let records = Vec::from_iter(updates.map(|update| (update.inode, update.record.clone())));
             let has_grown = topology.inspect_records(&records, visit_limit, |topology, changes| {
                 self.discarded_moves = topology.list_batch_discarded_moves(&records, &changes);
+                let written = changes.written.iter().copied();
+                self.parents = written.clone().filter_map(|inode| Some((inode, topology.get_parent(inode)?))).collect();
+                self.relocations = written.flat_map(|inode| topology.list_pop_relocations(inode)).collect();
                 let has_grown = self.mark_reached_records(topology, &changes);
                 self.dependent_changes = changes;
                 has_grown
@@ -214,6 +225,7 @@ impl MergeBatch {
                 self.transitions.iter_mut().for_each(|transition| transition.is_dependent = true);
             }
         }
+        self.relocations.retain(|each| !topology.list_pop_relocations(each.inode).contains(each));
         Some(&self.dependent_changes)
     }
 
@@ -240,7 +252,8 @@ impl MergeBatch {
         claims.sort_by_key(|change| change.get_claim().inode);
         states.extend(dependent_states);
         states.sort_by_key(|change| change.inode);
-        (self.updates, MergeEffects { claims, states, unions, discarded_moves: self.discarded_moves })
+        let (discarded_moves, relocations, parents) = (self.discarded_moves, self.relocations, self.parents);
+        (self.updates, MergeEffects { claims, states, unions, discarded_moves, relocations, parents })
     }
 
     /// Groups each directory with those of its parents that lack a token before or after the merge.

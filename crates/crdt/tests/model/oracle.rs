@@ -25,7 +25,7 @@ pub fn resolve_tree(operations: &[&Operation], site_names: &[String]) -> BTreeMa
         match change {
             Change::File(change) => files.entry(*inode).or_default().push((stamp.timestamp, change)),
             Change::Directory(change) => directories.entry(*inode).or_default().push((stamp.timestamp, change)),
-            Change::DirectoryAttributes(_) | Change::UnionAccess(_) => {}
+            Change::DirectoryAttributes(_) | Change::UnionAccess(_) | Change::RestrictDirectory(_) => {}
         }
     }
     let mut items: Vec<Item> = files.into_iter().flat_map(|(inode, changes)| resolve_file(inode, changes)).collect();
@@ -141,7 +141,7 @@ fn resolve_file(inode: Inode, mut changes: Vec<(Timestamp, &FileChange)>) -> Vec
     changes.sort_by_key(|(timestamp, _)| *timestamp);
     let (mut placements, mut versions, mut tombstones) = (BTreeMap::new(), BTreeMap::new(), BTreeMap::new());
     let (mut removed_placements, mut removed_versions, mut released) = (Vec::new(), Vec::new(), Vec::new());
-    let (mut hidden, mut live_links) = (Vec::new(), BTreeMap::new());
+    let mut hidden = Vec::new();
     let is_replacement = |each: &Tombstone| each.link.pinned_at == Some(each.removed_at);
     let is_unlink = |each: &Tombstone| !is_replacement(each) || each.link.timestamp == each.removed_at;
     let create_first_version = |content| AddedVersion { content, copy_inode: None, observed_unlinks: &[] };
@@ -167,7 +167,9 @@ fn resolve_file(inode: Inode, mut changes: Vec<(Timestamp, &FileChange)>) -> Vec
             FileChange::DetachVersions { observed } | FileChange::DetachCopy { observed, .. } => {
                 removed_versions.extend(observed)
             }
-            FileChange::HideVersions { .. } => unreachable!("no call emits {change:?}"),
+            FileChange::HideVersions { .. } | FileChange::RecordLiveLinks { .. } => {
+                unreachable!("no call emits {change:?}")
+            }
             FileChange::HideBehindPlacement { observed, placement } => {
                 hidden.extend(observed.iter().map(|version| (version, placement)))
             }
@@ -177,10 +179,7 @@ fn resolve_file(inode: Inode, mut changes: Vec<(Timestamp, &FileChange)>) -> Vec
                     versions.insert(source.version.timestamp, create_first_version(&source.version.content));
                 }
             }
-            FileChange::RecordLiveLinks { version, links } => {
-                live_links.insert(*version, links);
-            }
-            FileChange::SetAttributes { .. } | FileChange::InheritAccess(_) => {}
+            FileChange::SetAttributes { .. } | FileChange::InheritAccess(_) | FileChange::Restrict(_) => {}
         }
     }
     let is_unpinned_replacement = |each: &&Tombstone| {
@@ -217,17 +216,12 @@ fn resolve_file(inode: Inode, mut changes: Vec<(Timestamp, &FileChange)>) -> Vec
         && has_unreleased_version
         && tombstones.values().filter(|each| !is_replacement(each) || replacements.contains(each)).any(has_raced);
     if is_revived {
-        let (head, version) = versions.last_key_value().unwrap();
+        let (_, version) = versions.last_key_value().unwrap();
         let observed = version.observed_unlinks;
-        let last = *tombstones
+        let Tombstone { link, .. } = tombstones
             .values()
             .max_by_key(|each| (is_unlink(each), !observed.contains(&each.removed_at), each.removed_at))
             .unwrap();
-        let is_plain_race = !(is_replacement(last) || has_observed(last, head) || is_observed(last, version));
-        let link = match live_links.get(head) {
-            Some(live) if is_plain_race && !live.link_ids.contains(&last.link.link_id) => &live.first_link,
-            _ => &last.link,
-        };
         links.insert(link.link_id, (link.timestamp, &link.location));
     }
     let create_item = |(timestamp, location): (Timestamp, &Location)| {

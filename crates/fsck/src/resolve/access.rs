@@ -1,11 +1,12 @@
 //! The owner, group and mode that follow from concurrent assignments.
 
-use pandofs_crdt::{AccessRegister, AssignmentKind, IdChanges, Ownership, Timestamp};
-use pandofs_protocol::mode_bits::{SET_GID, STICKY};
+use pandofs_crdt::{AccessRegister, AssignmentKind, IdChanges, Ownership, RestrictionScope, Timestamp};
+use pandofs_protocol::mode_bits::{SET_GID, SET_UID, STICKY};
 
 type Assignment = (Option<Timestamp>, Ownership, AssignmentKind, IdChanges);
 
-/// The effective ownership, and the newest assignment that differs from it. `None` if `register` has no assignment.
+/// The assigned ownership, and the newest assignment that differs from it, or else the cause of a restriction that changes it.
+/// `None` if `register` has no assignment.
 pub fn resolve_access(register: &AccessRegister) -> Option<(Ownership, Option<Timestamp>)> {
     let mut assignments = Vec::from_iter(register.list_current_assignments());
     assignments.sort_unstable();
@@ -20,7 +21,12 @@ pub fn resolve_access(register: &AccessRegister) -> Option<(Ownership, Option<Ti
         restrict_access(&mut ownership, &assignments);
     }
     let overridden = assignments.iter().rfind(|(_, each, ..)| *each != ownership);
-    Some((ownership, overridden.and_then(|(timestamp, ..)| *timestamp)))
+    let restriction = register.get_restrictions().find_effective().filter(|(scope, _)| match scope {
+        RestrictionScope::Others => ownership.mode & 0o007 != 0,
+        RestrictionScope::Group => ownership.mode & 0o077 != 0,
+        RestrictionScope::Owner => ownership.mode & (0o077 | u32::from(SET_UID)) != 0 || ownership.uid != 0,
+    });
+    Some((ownership, overridden.map_or(restriction.map(|(_, cause)| cause), |(timestamp, ..)| *timestamp)))
 }
 
 /// Takes from `ownership` the access that an owner or a group has only in some of the sorted `assignments`.

@@ -79,7 +79,7 @@ struct Work {
 /// What a job has done to the entries and headers of one shard, which its later steps read on top of the committed rows.
 #[derive(Default)]
 pub(super) struct Progress {
-    writes: WriteBatch,
+    pub writes: WriteBatch,
     /// The changes of [`Header::file_count`].
     file_counts: HashMap<Inode, i64>,
 }

@@ -16,6 +16,7 @@ use pandofs_store::{ComputePool, JobAborted, JobStep, LockId, LockMode, RemoteOp
 use pandofs_transport::ShardId;
 
 use super::NotPrefetched;
+use super::exposure::{FileRelocations, OperationContexts};
 use super::inherited_access::merge_inherited_access;
 use super::message::{DecodedCut, HeaderDeltas, Outbox};
 use super::move_log::append_moves;
@@ -34,25 +35,28 @@ pub(super) async fn plan_operations(items: Vec<RemoteOperations>, pool: &Compute
     pool.run_computations(parts).await.into_iter().collect()
 }
 
+/// Returns the writes of the step if a later one can restrict a file.
 pub(super) async fn apply_plans(
     state: &NodeState,
     shard: ShardId,
     step: &mut JobStep,
     mut plans: Vec<Plan>,
-) -> Result<(), JobAborted> {
+) -> Result<WriteBatch, JobAborted> {
     let locks = plans.iter().flat_map(|plan| &plan.locks);
     step.lock_all(locks.map(|&lock| (lock, LockMode::Exclusive))).await?;
     let key_counts: Vec<_> = plans.iter().map(|plan| plan.keys.len()).collect();
     let keys = plans.iter_mut().flat_map(|plan| mem::take(&mut plan.keys)).collect();
     let mut values = step.read_rows(keys).await?.into_iter();
     let (timestamp, horizon) = (step.generate_timestamp(), state.get_stable_timestamps(shard).horizon);
-    let parts = plans.into_iter().zip(key_counts).map(|(Plan { operations, headers, .. }, key_count)| {
+    let parts = plans.into_iter().zip(key_counts).map(|(Plan { operations, headers, contexts, .. }, key_count)| {
         let mut outbox = Outbox::with_headers(state, shard, headers);
-        let (mut output, values) = (Output::new(timestamp, horizon), values.by_ref().take(key_count).collect());
+        let (mut output, values) =
+            (Output::new(timestamp, horizon, contexts), values.by_ref().take(key_count).collect());
         move || (output.apply_prefetched(&operations, values, &mut outbox), output, outbox.encode_messages())
     });
     let (mut outbox, mut discarded_moves) = (Outbox::new(state, shard), Vec::new());
     let (mut writes, mut inherited_access) = (WriteBatch::default(), Vec::new());
+    let mut has_relocations = false;
     for (deferred, mut output, messages) in step.run_computations(parts).await? {
         for operations in group_by_record(&deferred) {
             step.yield_if_due().await?;
@@ -67,12 +71,14 @@ pub(super) async fn apply_plans(
         output.displacements.write_rows(step);
         output.touches.write_rows(step);
         step.send_all(messages);
+        has_relocations |= output.relocations.send_relocations(state, step, &mut outbox).await?;
         discarded_moves.extend(output.discarded_moves);
     }
     writes.append(merge_inherited_access(step, inherited_access, &writes).await?);
+    let file_writes = if has_relocations { writes.clone() } else { WriteBatch::default() };
     step.write_all(writes);
     step.send_all(outbox.encode_messages());
-    append_moves(step, discarded_moves).await
+    append_moves(step, discarded_moves).await.map(|()| file_writes)
 }
 
 /// Divides `items` between threads. Those of one record stay together and in order.
@@ -95,17 +101,18 @@ pub(super) struct Plan {
     /// The `File` row of each record that [`needs_read`].
     keys: Vec<Bytes>,
     headers: HeaderDeltas,
+    contexts: OperationContexts,
 }
 
 impl Plan {
     fn new(items: &[RemoteOperations]) -> Result<Self, JobAborted> {
-        let DecodedCut { mut operations, headers } = DecodedCut::new(items)?;
+        let DecodedCut { mut operations, headers, contexts } = DecodedCut::new(items)?;
         operations.retain(|operation| matches!(operation.change, Change::File(_)));
         operations.sort_by_cached_key(|operation| operation.inode);
         let locks = group_by_record(&operations).map(|operations| get_file_lock(operations[0].inode)).collect();
         let existing = group_by_record(&operations).filter(|operations| needs_read(operations));
         let keys = existing.map(|operations| RowKey::File(operations[0].inode).encode()).collect();
-        Ok(Self { operations, locks, keys, headers })
+        Ok(Self { operations, locks, keys, headers, contexts })
     }
 }
 
@@ -158,12 +165,13 @@ struct Output {
     displacements: DisplacementLog,
     touches: TouchLog,
     inherited_access: Vec<(Inode, AccessRegister)>,
+    relocations: FileRelocations,
     /// Empty between records.
     claim_changes: Vec<ClaimChange>,
 }
 
 impl Output {
-    fn new(timestamp: u64, xattr_horizon: u64) -> Self {
+    fn new(timestamp: u64, xattr_horizon: u64, contexts: OperationContexts) -> Self {
         let (writes, changed_copies, discarded_moves, displacements, inherited_access, claim_changes) =
             Default::default();
         let totals = FileTotals::new(timestamp);
@@ -176,6 +184,7 @@ impl Output {
             displacements,
             touches: TouchLog::default(),
             inherited_access,
+            relocations: FileRelocations::new(contexts),
             claim_changes,
         }
     }
@@ -215,7 +224,7 @@ impl Output {
             self.displacements.observe_file_change(&record, operation, change);
             self.touches.record_endings(&record, operation);
             self.inherited_access.extend(record.list_inherited_access(operation.stamp.timestamp, change));
-            record.apply_change(operation.stamp, change);
+            self.relocations.apply_operation(&mut record, operation);
             self.touches.record_write(&record, operation);
             has_move |= matches!(change, FileChange::Link { .. });
         }

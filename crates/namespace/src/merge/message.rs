@@ -5,7 +5,7 @@ use std::mem;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use pandofs_crdt::{ClaimChange, Inode, Operation, Union};
+use pandofs_crdt::{ClaimChange, Inode, Operation, Ownership, Relocation, Restrictions, Union};
 use pandofs_protocol::{NameHash, ShardMap};
 use pandofs_runtime::codec::encode_into;
 use pandofs_runtime::{HashMap, HashSet};
@@ -13,6 +13,7 @@ use pandofs_store::{JobAborted, RemoteOperations};
 use pandofs_transport::ShardId;
 use serde::{Deserialize, Serialize};
 
+use super::exposure::OperationContexts;
 use crate::application::NodeState;
 use crate::rows::{HeaderDelta, decode_stored};
 use crate::split::SplitMessage;
@@ -30,6 +31,11 @@ pub(super) struct Message {
     pub splits: Vec<SplitMessage>,
     /// The directories whose records the merge has collected.
     pub purged: Vec<Inode>,
+    /// This and the remaining fields belong to the steps of [`super::exposure`].
+    pub relocations: Vec<Relocation>,
+    pub ownership_requests: Vec<Inode>,
+    pub ownerships: Vec<(Inode, Ownership)>,
+    pub restrictions: Vec<(Inode, Restrictions)>,
 }
 
 /// The new union of a directory of which the receiver has a partition.
@@ -50,13 +56,16 @@ pub(super) fn decode_messages(messages: Vec<(ShardId, Bytes)>) -> impl Iterator<
 pub(super) struct DecodedCut {
     pub operations: Vec<Operation>,
     pub headers: HeaderDeltas,
+    pub contexts: OperationContexts,
 }
 
 impl DecodedCut {
     pub fn new(items: &[RemoteOperations]) -> Result<Self, JobAborted> {
         let (mut operations, mut headers) = (Vec::with_capacity(items.len()), HeaderDeltas::default());
+        let mut contexts = OperationContexts::default();
         for item in items {
-            let (operation, listing_changes) = decode_operation(item)?;
+            let (operation, listing_changes, context) = decode_operation(item)?;
+            contexts.extend(context.map(|context| ((operation.inode, operation.stamp.timestamp), context)));
             for (index, parent) in operation.list_touched_parents().enumerate() {
                 let delta = HeaderDelta::from_touch(operation.stamp, listing_changes.get(index).copied());
                 headers.entry(parent).or_default().merge(delta);
@@ -66,7 +75,7 @@ impl DecodedCut {
             }
             operations.push(operation);
         }
-        Ok(Self { operations, headers })
+        Ok(Self { operations, headers, contexts })
     }
 }
 
@@ -158,7 +167,7 @@ impl Outbox {
         self.shards.list_partition_shards(directory, self.split_directories.contains(&directory))
     }
 
-    fn get_message(&mut self, shard: ShardId) -> &mut Message {
+    pub fn get_message(&mut self, shard: ShardId) -> &mut Message {
         self.messages.entry(shard).or_default()
     }
 }

@@ -8,6 +8,8 @@
 //! | 3 | apply any corrections and unions; split a member whose union is split | |
 //! | 4 | take their partitions of such a member | records the split |
 //!
+//! A race that leaves an inode in another directory adds the work of [`exposure`] to these steps.
+//!
 //! Step 1 keeps each header that it read locked, so no local call can invalidate a report, or delete a directory that
 //! is getting a file. The topology shard locks only the directories that it changes, and those on which its result depends.
 //!
@@ -17,6 +19,7 @@
 mod entries;
 mod entry_source;
 mod evaluation;
+mod exposure;
 mod files;
 mod inherited_access;
 mod message;
@@ -27,9 +30,8 @@ mod unions;
 use std::mem;
 use std::rc::Rc;
 
-use pandofs_crdt::{DirectoryRecord, Inode};
-use pandofs_runtime::{HashMap, LocalBoxFuture};
-use pandofs_store::{ComputePool, JobAborted, JobStep, JobWorker, RemoteOperations};
+use pandofs_runtime::LocalBoxFuture;
+use pandofs_store::{ComputePool, JobAborted, JobStep, JobWorker, RemoteOperations, WriteBatch};
 use pandofs_transport::ShardId;
 
 use crate::application::NodeState;
@@ -37,6 +39,7 @@ use crate::collection::directories::Collection;
 
 const ROUTING_STEP: u32 = 0;
 const REPORTING_STEP: u32 = 1;
+const FINISHING_STEP: u32 = 2;
 const SPLITTING_STEP: u32 = 4;
 
 /// A computation needs a row that the event loop has not read for it.
@@ -52,15 +55,26 @@ pub(crate) struct MergeWorker {
     /// On the topology shard: the result that awaits step 2.
     draft: topology::Draft,
     collection: Collection,
-    /// On the topology shard: the new records of the directories that step 3 splits.
-    split_records: HashMap<Inode, DirectoryRecord>,
+    splits: topology::Splits,
+    exposure: exposure::ExposureCheck,
+    /// On a data shard: the result of step 0.
+    file_writes: WriteBatch,
     entries: entries::Progress,
 }
 
 impl MergeWorker {
     pub fn new(state: Rc<NodeState>, shard: ShardId) -> Self {
-        let (cut, plans, draft, collection, split_records, entries) = Default::default();
-        Self { state, shard, cut, plans, draft, collection, split_records, entries }
+        let (cut, plans, draft, collection, splits, exposure, file_writes, entries) = Default::default();
+        Self { state, shard, cut, plans, draft, collection, splits, exposure, file_writes, entries }
+    }
+
+    async fn run_splitting_step(&mut self, step: &mut JobStep) -> Result<(), JobAborted> {
+        let (state, shard, mut restrictions) = (&*self.state, self.shard, Vec::new());
+        for (_, message) in message::decode_messages(mem::take(&mut step.messages)) {
+            unions::accept_splits(state, shard, step, message.splits, &mut self.splits.records).await?;
+            restrictions.extend(message.restrictions);
+        }
+        exposure::apply_restrictions(state, shard, step, restrictions, &self.file_writes, &self.entries.writes).await
     }
 }
 
@@ -92,15 +106,24 @@ impl JobWorker for MergeWorker {
                     topology::purge_directories(state, step, &mut self.collection)?;
                 }
                 (ShardId::TOPOLOGY, REPORTING_STEP) => {
+                    self.exposure = exposure::ExposureCheck::start(state, step, &mut self.draft).await?;
                     self.draft = topology::write_records(state, step, mem::take(&mut self.draft)).await?;
                     mem::take(&mut self.collection).prune_records(state, step).await?;
                     topology::schedule_next_step(step);
                 }
-                (shard, SPLITTING_STEP) => unions::accept_splits(state, shard, step, &mut self.split_records).await?,
-                (ShardId::TOPOLOGY, _) => {
-                    self.split_records = topology::finish_draft(state, step, mem::take(&mut self.draft)).await?;
+                (_, SPLITTING_STEP) => self.run_splitting_step(step).await?,
+                (ShardId::TOPOLOGY, FINISHING_STEP) => {
+                    self.splits = topology::finish_draft(state, step, mem::take(&mut self.draft)).await?;
                 }
-                (shard, ROUTING_STEP) => files::apply_plans(state, shard, step, mem::take(&mut self.plans)).await?,
+                (ShardId::TOPOLOGY, _) => {
+                    mem::take(&mut self.exposure).send_restrictions(state, step, &self.splits.members).await?;
+                }
+                (shard, ROUTING_STEP) => {
+                    self.file_writes = files::apply_plans(state, shard, step, mem::take(&mut self.plans)).await?;
+                }
+                (shard, FINISHING_STEP) => {
+                    exposure::report_ownerships(state, shard, step, &self.entries.writes).await?
+                }
                 (shard, _) => {
                     self.entries = entries::apply_messages(state, shard, step, mem::take(&mut self.entries)).await?;
                 }

@@ -8,14 +8,15 @@ use std::mem;
 
 use pandofs_crdt::{
     Change, ClaimChange, DirectoryChange, DirectoryRecord, DirectoryState, Inode, MergeEffects, Operation,
-    PREFETCH_COUNT, RecordUpdate, UnionChange,
+    PREFETCH_COUNT, RecordUpdate, Relocation, Topology, UnionChange,
 };
 use pandofs_runtime::codec::encode;
-use pandofs_runtime::{HashMap, probe};
+use pandofs_runtime::{HashMap, HashSet, probe};
 use pandofs_store::{JobAborted, JobStep, LockMode, RemoteOperations, WriteBatch};
 use pandofs_transport::ShardId;
 
 use super::evaluation::Evaluation;
+use super::exposure::OperationContexts;
 use super::message::{DecodedCut, Message, Outbox, decode_messages};
 use super::move_log::append_moves;
 use crate::application::NodeState;
@@ -76,6 +77,20 @@ pub(super) struct Draft {
 }
 
 impl Draft {
+    pub fn take_relocations(&mut self) -> Vec<Relocation> {
+        mem::take(&mut self.effects.relocations)
+    }
+
+    /// The parent of `inode` once the draft is applied to the committed `topology`.
+    pub fn get_merged_parent(&self, topology: &Topology, inode: Inode) -> Option<Inode> {
+        let parents = &self.effects.parents;
+        match (parents.binary_search_by_key(&inode, |(inode, _)| *inode), self.find_index(inode)) {
+            (Ok(index), _) => Some(parents[index].1),
+            (Err(_), Some(index)) => Some(self.updates[index].record.placements.last()?.location.parent),
+            (Err(_), None) => topology.get_parent(inode),
+        }
+    }
+
     fn find_index(&self, inode: Inode) -> Option<usize> {
         self.updates.binary_search_by_key(&inode, |update| update.inode).ok()
     }
@@ -123,17 +138,19 @@ impl EncodedRecords {
 
 /// Sends the effects that the cut has unless a report changes them, which needs a race with the removal of a directory.
 pub(super) async fn apply_operations(state: &NodeState, step: &mut JobStep, plan: Plan) -> Result<Draft, JobAborted> {
-    let Plan { cut: DecodedCut { operations, headers }, inodes } = plan;
+    let Plan { cut: DecodedCut { operations, headers, contexts }, inodes } = plan;
     let mut outbox = Outbox::with_headers(state, ShardId::TOPOLOGY, headers);
     let records = EncodedRecords::load(state, step, &inodes).await?;
     let apply = move || {
-        let (updates, displacements) = apply_changes(&records, &operations, &mut outbox);
-        (Evaluation::new(updates), displacements, outbox)
+        let mut relocations = Vec::new();
+        let (updates, displacements) = apply_changes(&records, &operations, &contexts, &mut relocations, &mut outbox);
+        (Evaluation::new(updates), displacements, relocations, outbox)
     };
-    let (evaluation, displacements, mut outbox) = step.run_computation(apply).await?;
+    let (evaluation, displacements, relocations, mut outbox) = step.run_computation(apply).await?;
     let batch = evaluation.run(state, step).await?;
     let route = move || {
-        let (updates, effects) = batch.collect_effects();
+        let (updates, mut effects) = batch.collect_effects();
+        effects.relocations.extend(relocations);
         replace_changes(&MergeEffects::default(), &effects, &mut outbox);
         (Draft { updates, effects, displacements }, outbox.encode_messages())
     };
@@ -147,6 +164,8 @@ pub(super) async fn apply_operations(state: &NodeState, step: &mut JobStep, plan
 fn apply_changes(
     records: &EncodedRecords,
     operations: &[Operation],
+    contexts: &OperationContexts,
+    relocations: &mut Vec<Relocation>,
     outbox: &mut Outbox,
 ) -> (Vec<RecordUpdate>, DisplacementLog) {
     let (mut changes, mut displacements) = (list_changes(operations).peekable(), DisplacementLog::default());
@@ -154,7 +173,8 @@ fn apply_changes(
     for update in &mut updates {
         while let Some((operation, change)) = changes.next_if(|(operation, _)| operation.inode == update.inode) {
             displacements.observe_directory_change(&update.record, operation, change);
-            update.record.apply_change(operation.stamp.timestamp, change);
+            let (inode, timestamp) = (update.inode, operation.stamp.timestamp);
+            update.record.merge_change(inode, timestamp, change, contexts.get(&(inode, timestamp)), relocations);
             if change.can_remove_last_token() {
                 outbox.add_announcement(update.inode);
             }
@@ -276,25 +296,34 @@ async fn correct_effects(state: &NodeState, step: &mut JobStep, draft: &mut Draf
     Ok(())
 }
 
-/// Step 2. Returns the new records of the directories that the next step splits.
+/// The directories that step 3 splits.
+#[derive(Default)]
+pub(super) struct Splits {
+    pub members: HashSet<Inode>,
+    /// The records that the merge writes of those.
+    pub records: HashMap<Inode, DirectoryRecord>,
+}
+
+/// Step 2.
 pub(super) async fn finish_draft(
     state: &NodeState,
     step: &mut JobStep,
     mut draft: Draft,
-) -> Result<HashMap<Inode, DirectoryRecord>, JobAborted> {
+) -> Result<Splits, JobAborted> {
     apply_reports(state, step, &mut draft).await?;
     append_moves(step, mem::take(&mut draft.effects.discarded_moves)).await?;
-    let (mut outbox, mut split_records) = (Outbox::new(state, ShardId::TOPOLOGY), HashMap::default());
+    let (mut outbox, mut splits) = (Outbox::new(state, ShardId::TOPOLOGY), Splits::default());
     for &UnionChange { inode, ref after, .. } in &draft.effects.unions {
         step.yield_if_due().await?;
         write_union(ShardId::TOPOLOGY, inode, after.as_deref(), &mut |write| step.write(write));
         if outbox.add_union(inode, after.as_deref()) {
-            split_records.extend(draft.find_index(inode).map(|index| (inode, draft.updates[index].record.clone())));
+            splits.members.insert(inode);
+            splits.records.extend(draft.find_index(inode).map(|index| (inode, draft.updates[index].record.clone())));
         }
     }
     step.send_all(outbox.encode_messages());
     let new_record_count = draft.updates.iter().filter(|update| update.is_new()).count();
     write_counts(Counts::from_state_changes(new_record_count, &draft.effects.states), &mut |write| step.write(write));
     step.drop_in_background(draft);
-    Ok(split_records)
+    Ok(splits)
 }

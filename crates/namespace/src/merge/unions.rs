@@ -2,7 +2,6 @@
 
 use std::collections::BTreeMap;
 use std::convert::Infallible;
-use std::mem;
 use std::sync::Arc;
 
 use pandofs_crdt::{DirectoryRecord, DirectoryState, EntryChange, Inode, Location, Union};
@@ -11,11 +10,11 @@ use pandofs_storage::TableSnapshot;
 use pandofs_store::{JobAborted, JobStep, LockMode, Write, WriteBatch};
 use pandofs_transport::ShardId;
 
-use super::message::{Outbox, UnionUpdate, decode_messages};
+use super::message::{Outbox, UnionUpdate};
 use crate::application::NodeState;
 use crate::locks::get_header_lock;
 use crate::rows::{HeaderDelta, RowKey, combine_deltas, decode_entry, decode_stored, ranges};
-use crate::split::{accept_partition, distribute_entries};
+use crate::split::{SplitMessage, accept_partition, distribute_entries};
 use crate::union::successors::write_successor;
 use crate::writes::{write_collision, write_union};
 
@@ -127,9 +126,10 @@ pub(super) async fn accept_splits(
     state: &NodeState,
     shard: ShardId,
     step: &mut JobStep,
+    splits: Vec<SplitMessage>,
     new_records: &mut HashMap<Inode, DirectoryRecord>,
 ) -> Result<(), JobAborted> {
-    for split in decode_messages(mem::take(&mut step.messages)).flat_map(|(_, message)| message.splits) {
+    for split in splits {
         let new_record = new_records.remove(&split.directory);
         accept_partition(state, shard, step, split, new_record).await?;
     }

@@ -70,11 +70,13 @@ impl Mutation<'_, '_> {
             if let Some(delta) = HeaderDelta::from_operation(operation) {
                 self.add_header_delta(operation.inode, delta, &mut deltas)?;
             }
+            let context = self.create_operation_context(operation, plan);
             publish_operation(
                 self.transaction,
                 self.state.shards,
                 operation,
                 &listing_changes,
+                context,
                 &plan.files,
                 is_rewrite,
             );

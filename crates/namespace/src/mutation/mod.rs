@@ -14,6 +14,7 @@ mod entries;
 mod excerpt;
 mod file_locks;
 mod internal_calls;
+mod restrictions;
 mod revival;
 mod revived_parents;
 mod truncation;
@@ -299,6 +300,7 @@ impl Mutation<'_, '_> {
             }
         })?;
         self.keep_union_access(&mut plan)?;
+        self.repeat_restrictions(&mut plan)?;
         plan.directories.iter_mut().for_each(|(inode, record)| self.state.prepare_directory(*inode, record, time));
         plan.files.iter_mut().for_each(|update| self.state.prune_xattrs(self.shard, &mut update.after));
         Ok(plan)

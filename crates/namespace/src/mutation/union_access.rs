@@ -6,7 +6,7 @@
 use std::rc::Rc;
 use std::time::Duration;
 
-use pandofs_crdt::{Change, EntryChange, Inode, Location, Operation, Plan, Stamp, Timestamp, UnionAccess};
+use pandofs_crdt::{Change, EntryChange, Inode, Location, Operation, Plan, Stamp, UnionAccess};
 use pandofs_protocol::NameHash;
 use pandofs_store::{LockMode, StoreError};
 use pandofs_transport::{ShardId, SiteId};
@@ -20,6 +20,7 @@ const RETRY_INTERVAL: Duration = Duration::from_millis(100);
 
 impl NamespaceService {
     /// Checks each union with the home `shard` after its members or their access have changed, while this node leads that.
+    /// Each pass first publishes the restrictions of merges, for which `sync` waits in the same way.
     pub async fn record_union_access(self: Rc<Self>, shard: ShardId) {
         let (runtime, checks) = (&self.store.router.runtime, self.state.get_union_checks(shard));
         loop {
@@ -28,6 +29,9 @@ impl NamespaceService {
                 continue;
             }
             checks.started_pass_count.update(|count| count + 1);
+            while self.store.shards.is_leading(shard) && self.publish_restrictions(shard).await.is_err() {
+                runtime.sleep(RETRY_INTERVAL).await;
+            }
             let mut directories = self.state.take_unchecked_unions(shard);
             while self.store.shards.is_leading(shard)
                 && let Some(&directory) = directories.first()
@@ -89,9 +93,7 @@ impl Mutation<'_, '_> {
 
     fn update_union_access(&mut self, shard: ShardId, member: Inode) -> CallResult<()> {
         self.lock_all_partitions(member)?;
-        let (time, origin) = (self.transaction.get_timestamp(), self.service.store.site);
-        let stamp =
-            Stamp { timestamp: Timestamp { time, origin, sequence: Timestamp::FIRST_SEQUENCE }, wall_time: self.now };
+        let stamp = self.create_first_stamp();
         let operations = Vec::from_iter(self.create_access_operation(shard, member, stamp, false)?);
         Ok(self.apply_plan(&Plan { operations, ..Plan::default() })?)
     }

@@ -189,11 +189,18 @@ impl HeaderDelta {
                 attributes.apply_update(operation.stamp, update);
                 attributes
             }
+            Change::RestrictDirectory(restrictions) => {
+                Box::new(copy_ownership(&AccessRegister::from_restrictions(restrictions.clone())))
+            }
             Change::UnionAccess(access) => {
                 Box::new(copy_ownership(&AccessRegister::from_union_access(operation.stamp.timestamp, access.clone())))
             }
         };
         Some(Self { attributes: Some(attributes), ..Self::default() })
+    }
+
+    pub fn from_ownership(ownership: &AccessRegister) -> Self {
+        Self { attributes: Some(Box::new(copy_ownership(ownership))), ..Self::default() }
     }
 
     pub fn from_state(state: DirectoryState) -> Self {

@@ -32,6 +32,7 @@ const LINK: u8 = 25;
 const LINK_INDEX: u8 = 26;
 const VERSION_INDEX: u8 = 27;
 const TOKEN_SECRET: u8 = 28;
+const UNPUBLISHED_RESTRICTION: u8 = 29;
 const UNION: u8 = 32;
 const COLLISION: u8 = 33;
 const UNION_SCAN: u8 = 34;
@@ -80,6 +81,7 @@ pub enum RowKey {
     Lineage(Inode),
     DirectoryRevival(Inode),
     AccessRace(Inode),
+    UnpublishedRestriction(Inode),
     Link { inode: Inode, link_id: LinkId },
     LinkIndex { inode: Inode, timestamp: Timestamp },
     VersionIndex { inode: Inode, term: u64, timestamp: Timestamp },
@@ -138,6 +140,7 @@ impl RowKey {
             Self::DirectoryRevival(inode) => encode_prefix(&[DIRECTORY_REVIVAL], *inode, &[]),
             Self::Lineage(inode) => encode_prefix(&[LINEAGE], *inode, &[]),
             Self::AccessRace(inode) => encode_prefix(&[ACCESS_RACE], *inode, &[]),
+            Self::UnpublishedRestriction(inode) => encode_prefix(&[UNPUBLISHED_RESTRICTION], *inode, &[]),
             Self::Link { inode, link_id } => encode_prefix(&[LINK], *inode, &encode_link_id(*link_id)),
             Self::LinkIndex { inode, timestamp } => encode_prefix(&[LINK_INDEX], *inode, &encode_timestamp(*timestamp)),
             Self::VersionIndex { inode, term, timestamp } => {
@@ -203,6 +206,7 @@ impl RowKey {
             (DIRECTORY_REVIVAL, []) => Some(Self::DirectoryRevival(inode)),
             (LINEAGE, []) => Some(Self::Lineage(inode)),
             (ACCESS_RACE, []) => Some(Self::AccessRace(inode)),
+            (UNPUBLISHED_RESTRICTION, []) => Some(Self::UnpublishedRestriction(inode)),
             (LINK, []) => Some(Self::Link { inode, link_id: LinkId::Initial }),
             (LINK, rest) => {
                 let (timestamp, source) = rest.split_at_checked(TIMESTAMP_BYTES)?;
@@ -223,7 +227,19 @@ impl RowKey {
 
     /// Whether [`Self::decode`] returns one of the rows that the replicas of every shard mirror in memory.
     pub(crate) fn is_mirrored(key: &[u8]) -> bool {
-        matches!(key.first(), Some(&(SPLIT | SPLIT_REQUEST | INACTIVE | CONFLICT | UNION | UNION_SCAN | SUCCESSOR)))
+        matches!(
+            key.first(),
+            Some(
+                &(SPLIT
+                    | SPLIT_REQUEST
+                    | INACTIVE
+                    | CONFLICT
+                    | UNION
+                    | UNION_SCAN
+                    | SUCCESSOR
+                    | UNPUBLISHED_RESTRICTION)
+            )
+        )
     }
 }
 
@@ -347,6 +363,10 @@ pub(crate) mod ranges {
         KeyRange::with_prefix([ACCESS_RACE])
     }
 
+    pub fn get_unpublished_restriction_range() -> KeyRange {
+        KeyRange::with_prefix([UNPUBLISHED_RESTRICTION])
+    }
+
     pub fn get_move_log_range() -> KeyRange {
         KeyRange::with_prefix([MOVE_LOG])
     }
@@ -378,6 +398,12 @@ pub(crate) mod ranges {
     /// The `Link` rows of `inode` that follow `link_id`.
     pub fn get_link_range_after(inode: Inode, link_id: LinkId) -> KeyRange {
         KeyRange::with_prefix(encode_prefix(&[LINK], inode, &[])).start_after(&RowKey::Link { inode, link_id }.encode())
+    }
+
+    /// The `LinkIndex` rows of the placements of `inode` from `start_time` on.
+    pub fn get_link_index_range(inode: Inode, start_time: u64) -> KeyRange {
+        let encode = |time: &[u8]| encode_prefix(&[LINK_INDEX], inode, time).into_vec();
+        KeyRange { start: encode(&start_time.to_be_bytes()).into(), ..KeyRange::with_prefix(encode(&[])) }
     }
 
     /// The `Expiry` rows of the tombstones that last changed up to `through`.
@@ -450,6 +476,7 @@ mod tests {
             RowKey::Lineage(inode),
             RowKey::DirectoryRevival(inode),
             RowKey::AccessRace(inode),
+            RowKey::UnpublishedRestriction(inode),
             RowKey::Link { inode, link_id: LinkId::Derived { timestamp, inode: Inode(9) } },
             RowKey::LinkIndex { inode, timestamp },
             RowKey::VersionIndex { inode, term: 7, timestamp },

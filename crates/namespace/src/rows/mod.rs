@@ -29,6 +29,7 @@
 //! | `Lineage` | `13` inode | the ancestry of its local versions (see `lineage`) | the inode's home |
 //! | `DirectoryRevival` | `14` deleted directory | the directory that stands for it in revivals, and its own ctime at that time | its home |
 //! | `AccessRace` | `18` inode whose concurrent ownerships differ | [`AccessRace`] | the inode's home |
+//! | `UnpublishedRestriction` | `1D` inode that a merge has restricted | empty: no operation of this site has its restrictions yet | the inode's home |
 //! | `Link` | `19` inode link id | the placements of a link other than the first, if the file has many | the inode's home |
 //! | `LinkIndex` | `1A` inode timestamp of a placement in a `Link` row | its link id | the inode's home |
 //! | `VersionIndex` | `1B` inode term timestamp, see [`list_version_terms`] | empty | the inode's home |

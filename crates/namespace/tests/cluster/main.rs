@@ -8,6 +8,8 @@ mod collection;
 mod conflict_copies;
 mod deep_trees;
 mod directory_times;
+mod exposure;
+mod exposure_histories;
 mod histories;
 mod large_records;
 mod large_unions;

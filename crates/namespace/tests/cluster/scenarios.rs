@@ -22,7 +22,7 @@ fn locate_path<'a>(tree: &'a Tree, path: &'a str) -> (Inode, &'a str) {
     (find_node(tree, parent).unwrap().attributes.inode, find_node(tree, path).map_or(name, |node| &node.name))
 }
 
-async fn run_command(session: &Session, command: &Command) {
+pub async fn run_command(session: &Session, command: &Command) {
     let tree = read_tree(session).await;
     let get_node = |path| find_node(&tree, path).unwrap();
     let result = match command {

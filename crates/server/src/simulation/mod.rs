@@ -261,6 +261,9 @@ impl SimulatedCluster {
             }
         }
         self.simulation.sleep(PULL_TIME).await;
+        // A stream whose request the previous partition has dropped continues only after its timeout.
+        let result = wait_for_replication(&self.administrator, origins, &[receiver], REPLICATION_TIMEOUT).await;
+        result.expect("replication completes");
         self.simulation.partition_sites(&Vec::from_iter(sites.chunks(1)));
     }
 

@@ -1,0 +1,64 @@
+//! What the site of an operation knew about the operation's record.
+
+use pandofs_types::VersionVector;
+use serde::{Deserialize, Serialize};
+
+use super::Parents;
+use crate::{DirectoryChange, DirectoryRecord, FileChange, FileRecord, Timestamp};
+
+/// It travels with each write, link and move, and is not stored. Operations of formats 1 to 3 have none.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct OperationContext {
+    /// For each other site, the time through which its operations on the record had been merged.
+    pub merged: VersionVector,
+    /// For a write: the directories in which the file had its links.
+    pub parents: Parents,
+    /// Whether the file had further links, which the write did not load.
+    pub has_unloaded_links: bool,
+}
+
+impl OperationContext {
+    /// `record` includes `change`. `get_merged` returns a lower bound of what the site has merged.
+    pub fn from_file_change(
+        timestamp: Timestamp,
+        change: &FileChange,
+        record: &FileRecord,
+        get_merged: impl FnOnce() -> VersionVector,
+    ) -> Option<Self> {
+        let parents = match change {
+            FileChange::Link { .. } => Parents::new(),
+            FileChange::Write { .. } if record.is_deleted() => {
+                record.find_first_link().map(|link| link.location.parent).into_iter().collect()
+            }
+            FileChange::Write { .. } => record.list_parents(),
+            _ => return None,
+        };
+        let merged = if record.is_partial() { get_merged() } else { VersionVector::default() };
+        let context = Self { merged, parents, has_unloaded_links: record.overflow.unloaded_link_count > 0 };
+        Some(context.with_observed(timestamp, record.versions.iter().map(|version| version.timestamp)))
+    }
+
+    /// Like [`Self::from_file_change`].
+    pub fn from_directory_change(
+        timestamp: Timestamp,
+        change: &DirectoryChange,
+        record: &DirectoryRecord,
+        get_merged: impl FnOnce() -> VersionVector,
+    ) -> Option<Self> {
+        let placement = change.placement.as_ref()?;
+        let is_mkdir = placement.creation.is_some() && placement.timestamp.pin.is_none();
+        let observed = record.placements.iter().map(|each| each.timestamp.get_operation_timestamp());
+        (!is_mkdir).then(|| Self { merged: get_merged(), ..Self::default() }.with_observed(timestamp, observed))
+    }
+
+    fn with_observed(mut self, timestamp: Timestamp, observed: impl Iterator<Item = Timestamp>) -> Self {
+        let remote = observed.filter(|each| each.origin != timestamp.origin);
+        remote.for_each(|each| self.merged.raise(each.origin, each.time));
+        self
+    }
+
+    /// Whether the operation at `timestamp`, which has this context, follows the one at `other`, which was merged before it.
+    pub fn has_observed(&self, timestamp: Timestamp, other: Timestamp) -> bool {
+        other.origin == timestamp.origin || other.time <= self.merged.get(other.origin)
+    }
+}

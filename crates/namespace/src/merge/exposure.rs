@@ -1,0 +1,255 @@
+//! The steps that check the [`Relocation`]s of a merge. A cut without one skips all of them.
+//!
+//! | Step | Shards | Work |
+//! |---|---|---|
+//! | 0 | all | find the relocations of their records |
+//! | 1 | topology | lists the ancestors of their directories in the merged tree |
+//! | 2 | homes of those | report their merged ownership |
+//! | 3 | topology | computes the restrictions |
+//! | 4 | those of restricted inodes | apply them, and mark them for [publication](crate::mutation) |
+
+use std::collections::BTreeMap;
+use std::mem;
+
+use pandofs_crdt::{
+    AccessRegister, Change, FileChange, FileRecord, Inode, Link, Operation, OperationContext, Ownership, Relocation,
+    Restrictions, Timestamp, compute_restrictions,
+};
+use pandofs_protocol::is_directory_inode;
+use pandofs_runtime::{HashMap, HashSet, probe};
+use pandofs_storage::ScanLimit;
+use pandofs_store::{JobAborted, JobStep, LockMode, Write, WriteBatch};
+use pandofs_transport::{ShardId, SiteId};
+
+use super::inherited_access::merge_inherited_access;
+use super::message::{Outbox, decode_messages};
+use super::topology::Draft;
+use crate::application::NodeState;
+use crate::locks::get_header_lock;
+use crate::rows::{Header, HeaderDelta, RowKey, decode_stored, ranges};
+use crate::writes::{write_directory_access_race, write_header};
+
+/// The contexts of the operations of a cut, by inode and timestamp.
+pub(super) type OperationContexts = HashMap<(Inode, Timestamp), OperationContext>;
+
+/// Step 0 on a data shard.
+pub(super) struct FileRelocations {
+    contexts: OperationContexts,
+    relocations: Vec<Relocation>,
+    /// The writes to files of which only some links were loaded.
+    partial_writes: Vec<(Inode, Timestamp)>,
+    /// Of the files in both lists.
+    ownerships: BTreeMap<Inode, Ownership>,
+}
+
+impl FileRelocations {
+    pub fn new(contexts: OperationContexts) -> Self {
+        Self { contexts, relocations: Vec::new(), partial_writes: Vec::new(), ownerships: BTreeMap::new() }
+    }
+
+    pub fn apply_operation(&mut self, record: &mut FileRecord, operation: &Operation) {
+        let &Operation { inode, stamp, change: Change::File(ref change), .. } = operation else { return };
+        let (context, previous_count) = (self.contexts.get(&(inode, stamp.timestamp)), self.relocations.len());
+        record.merge_change(inode, stamp, change, context, &mut self.relocations);
+        let is_partial_write =
+            matches!(change, FileChange::Write { .. }) && context.is_some() && record.overflow.unloaded_link_count > 0;
+        self.partial_writes.extend(is_partial_write.then_some((inode, stamp.timestamp)));
+        if is_partial_write || self.relocations.len() > previous_count || self.ownerships.contains_key(&inode) {
+            self.ownerships.insert(inode, record.attributes.ownership.get_value());
+        }
+    }
+
+    /// Returns whether there is any relocation.
+    pub async fn send_relocations(
+        mut self,
+        state: &NodeState,
+        step: &mut JobStep,
+        outbox: &mut Outbox,
+    ) -> Result<bool, JobAborted> {
+        for (inode, timestamp) in self.partial_writes {
+            let context = &self.contexts[&(inode, timestamp)];
+            for link in read_unobserved_links(state, step, inode, timestamp, context).await? {
+                self.relocations.extend(Relocation::from_write(inode, timestamp, context, &link));
+            }
+        }
+        let has_relocations = !self.relocations.is_empty();
+        if has_relocations {
+            let message = outbox.get_message(ShardId::TOPOLOGY);
+            message.relocations.extend(self.relocations);
+            message.ownerships.extend(self.ownerships);
+        }
+        Ok(has_relocations)
+    }
+}
+
+/// The placements in the committed `Link` rows of `inode` that the operation at `timestamp` has not observed.
+async fn read_unobserved_links(
+    state: &NodeState,
+    step: &mut JobStep,
+    inode: Inode,
+    timestamp: Timestamp,
+    context: &OperationContext,
+) -> Result<Vec<Link>, JobAborted> {
+    let other_sites = (0..state.site_names.len() as u16).map(SiteId).filter(|&site| site != timestamp.origin);
+    let start_time = other_sites.map(|site| context.merged.get(site)).min().unwrap_or(0);
+    let (range, mut links) = (ranges::get_link_index_range(inode, start_time), Vec::new());
+    for (key, value) in step.get_table().scan(&range, ScanLimit::UNLIMITED) {
+        step.yield_if_due().await?;
+        if let Some(RowKey::LinkIndex { timestamp: placement, .. }) = RowKey::decode(&key)
+            && !context.has_observed(timestamp, placement)
+            && let Some(row) = step.get_table().get(&RowKey::Link { inode, link_id: decode_stored(&value) }.encode())
+        {
+            links.extend(decode_stored::<Vec<Link>>(&row).into_iter().filter(|link| link.timestamp == placement));
+        }
+    }
+    Ok(links)
+}
+
+/// What the topology shard keeps from step 1 to step 3.
+#[derive(Default)]
+pub(super) struct ExposureCheck {
+    relocations: Vec<Relocation>,
+    parents: HashMap<Inode, Inode>,
+    ownerships: HashMap<Inode, Ownership>,
+}
+
+impl ExposureCheck {
+    /// Step 1.
+    pub async fn start(state: &NodeState, step: &mut JobStep, draft: &mut Draft) -> Result<Self, JobAborted> {
+        let mut check = Self { relocations: draft.take_relocations(), ..Self::default() };
+        for (_, message) in decode_messages(mem::take(&mut step.messages)) {
+            check.relocations.extend(message.relocations);
+            check.ownerships.extend(message.ownerships);
+        }
+        if check.relocations.is_empty() {
+            return Ok(check);
+        }
+        state.topology.catch_up(step).await?;
+        let mut directories = HashSet::default();
+        for start in check.relocations.iter().flat_map(|each| each.sources.iter().chain([&each.target])) {
+            step.yield_if_due().await?;
+            let (topology, mut directory) = (state.topology.borrow(), *start);
+            while directories.insert(directory)
+                && let Some(parent) = draft.get_merged_parent(&topology, directory)
+            {
+                check.parents.insert(directory, parent);
+                directory = parent;
+            }
+        }
+        directories.extend(check.relocations.iter().map(|each| each.inode).filter(|&inode| is_directory_inode(inode)));
+        let mut outbox = Outbox::new(state, ShardId::TOPOLOGY);
+        for directory in directories {
+            outbox.get_message(state.shards.get_home_shard(directory)).ownership_requests.push(directory);
+        }
+        step.send_all(outbox.encode_messages());
+        Ok(check)
+    }
+
+    /// Step 3. `split_members` are the directories that the merge splits.
+    pub async fn send_restrictions(
+        mut self,
+        state: &NodeState,
+        step: &mut JobStep,
+        split_members: &HashSet<Inode>,
+    ) -> Result<(), JobAborted> {
+        let messages = mem::take(&mut step.messages);
+        let compute = move || {
+            self.ownerships.extend(decode_messages(messages).flat_map(|(_, message)| message.ownerships));
+            compute_restrictions(&self.relocations, &self.parents, self.ownerships)
+        };
+        let mut outbox = Outbox::new(state, ShardId::TOPOLOGY);
+        for (inode, restrictions) in step.run_computation(compute).await? {
+            step.yield_if_due().await?;
+            let is_split = split_members.contains(&inode) || state.is_split(ShardId::TOPOLOGY, inode);
+            for shard in state.shards.list_partition_shards(inode, is_split) {
+                outbox.get_message(shard).restrictions.push((inode, restrictions.clone()));
+            }
+        }
+        step.send_all(outbox.encode_messages());
+        Ok(())
+    }
+}
+
+/// Step 2. `header_writes` are those of step 1.
+pub(super) async fn report_ownerships(
+    state: &NodeState,
+    shard: ShardId,
+    step: &mut JobStep,
+    header_writes: &WriteBatch,
+) -> Result<(), JobAborted> {
+    let messages = decode_messages(mem::take(&mut step.messages));
+    let list_members = |inode| state.get_union(shard, inode).map_or(vec![inode], |union| union.members.clone());
+    let requests = messages.flat_map(|(_, message)| message.ownership_requests);
+    let requests = Vec::from_iter(requests.map(|directory| (directory, list_members(directory))));
+    let members = Vec::from_iter(requests.iter().flat_map(|(_, members)| members).copied());
+    let headers = lock_merged_headers(step, members, LockMode::Shared, header_writes).await?;
+    let mut outbox = Outbox::new(state, shard);
+    let ownerships = &mut outbox.get_message(ShardId::TOPOLOGY).ownerships;
+    for (directory, members) in requests.iter().filter(|(directory, _)| headers[directory].is_known()) {
+        step.yield_if_due().await?;
+        let registers = members.iter().map(|member| &headers[member].attributes.common.ownership);
+        ownerships.push((*directory, AccessRegister::combine_members(registers)));
+    }
+    step.send_all(outbox.encode_messages());
+    Ok(())
+}
+
+/// Step 4. `file_writes` and `header_writes` are those of the earlier steps.
+pub(super) async fn apply_restrictions(
+    state: &NodeState,
+    shard: ShardId,
+    step: &mut JobStep,
+    restrictions: Vec<(Inode, Restrictions)>,
+    file_writes: &WriteBatch,
+    header_writes: &WriteBatch,
+) -> Result<(), JobAborted> {
+    let is_home = |inode| state.shards.get_home_shard(inode) == shard;
+    for &(inode, _) in restrictions.iter().filter(|(inode, _)| is_home(*inode)) {
+        probe!("namespace.inode_restricted");
+        step.write(Write::Put { key: &RowKey::UnpublishedRestriction(inode).encode_inline()[..], value: &[] });
+    }
+    let registers = restrictions.into_iter().map(|(inode, each)| (inode, AccessRegister::from_restrictions(each)));
+    let (directories, files): (Vec<_>, Vec<_>) = registers.partition(|(inode, _)| is_directory_inode(*inode));
+    let writes = merge_inherited_access(step, files, file_writes).await?;
+    step.write_all(writes);
+
+    let inodes = directories.iter().map(|(inode, _)| *inode).collect();
+    let headers = lock_merged_headers(step, inodes, LockMode::Exclusive, header_writes).await?;
+    for (directory, register) in directories {
+        step.yield_if_due().await?;
+        let delta = HeaderDelta::from_ownership(&register);
+        if is_home(directory) {
+            write_directory_access_race(directory, &headers[&directory], &delta, &mut |write| step.write(write));
+        }
+        write_header(directory, &delta, false, &mut |write| step.write(write));
+    }
+    Ok(())
+}
+
+/// The committed headers of `directories`, with the ownership that they have after `writes`.
+async fn lock_merged_headers(
+    step: &mut JobStep,
+    directories: Vec<Inode>,
+    mode: LockMode,
+    writes: &WriteBatch,
+) -> Result<HashMap<Inode, Header>, JobAborted> {
+    step.lock_all(directories.iter().map(|&directory| (get_header_lock(directory), mode))).await?;
+    let keys = directories.iter().map(|&directory| RowKey::Header(directory).encode()).collect();
+    let (values, writes) = (step.read_rows(keys).await?, writes.clone());
+    let compute = move || {
+        let rows = directories.into_iter().zip(values);
+        let mut headers =
+            HashMap::from_iter(rows.map(|(inode, value)| (inode, Header::decode(inode, value.as_deref()))));
+        for write in writes.iter() {
+            if let Write::Delta { key, delta } = write
+                && let Some(RowKey::Header(directory)) = RowKey::decode(key)
+                && let Some(header) = headers.get_mut(&directory)
+                && let Some(register) = decode_stored::<HeaderDelta>(delta).get_ownership()
+            {
+                header.attributes.common.ownership.merge(register);
+            }
+        }
+        headers
+    };
+    step.run_computation(compute).await
+}

@@ -1,0 +1,95 @@
+//! What local transactions do for the [`Restrictions`] of merges.
+//!
+//! A merge publishes no operation. It leaves an `UnpublishedRestriction` row, which the leader of that shard turns into one.
+
+use pandofs_crdt::{
+    Change, FileChange, FileUpdate, Inode, Operation, OperationContext, Plan, Restrictions, Stamp, Timestamp,
+};
+use pandofs_protocol::is_directory_inode;
+use pandofs_store::{LockMode, StoreError, Write};
+use pandofs_transport::ShardId;
+
+use super::attributes::append_file_change;
+use super::content::get_next_stamp;
+use super::{CallResult, Mutation};
+use crate::file::load_partial_record;
+use crate::rows::RowKey;
+use crate::service::NamespaceService;
+
+impl NamespaceService {
+    /// This node must lead `shard`.
+    pub(super) async fn publish_restrictions(&self, shard: ShardId) -> Result<(), StoreError> {
+        for inode in self.state.list_unpublished_restrictions(shard) {
+            let result = self.run_internal_mutation(shard, |mutation| mutation.publish_restrictions(inode)).await;
+            self.state.get_union_checks(shard).last_timestamp.set(self.store.router.clock.generate_timestamp());
+            result?;
+        }
+        Ok(())
+    }
+}
+
+fn create_directory_operation(inode: Inode, stamp: Stamp, restrictions: &Restrictions) -> Operation {
+    Operation { inode, stamp, touched_parents: [None; 2], change: Change::RestrictDirectory(restrictions.clone()) }
+}
+
+impl Mutation<'_, '_> {
+    /// The context with which `operation`, which is part of `plan`, is published.
+    pub(super) fn create_operation_context(&self, operation: &Operation, plan: &Plan) -> Option<OperationContext> {
+        let (store, timestamp) = (&self.service.store, operation.stamp.timestamp);
+        let get_merged_time = |site| (site, store.shards.get_merged_timestamp(self.shard, site));
+        let get_merged = || store.router.layout.list_sites().map(get_merged_time).collect();
+        match &operation.change {
+            Change::File(change) => {
+                let update = plan.files.iter().find(|update| update.inode == operation.inode)?;
+                OperationContext::from_file_change(timestamp, change, &update.after, get_merged)
+            }
+            Change::Directory(change) => {
+                let (_, record) = plan.directories.iter().find(|(inode, _)| *inode == operation.inode)?;
+                OperationContext::from_directory_change(timestamp, change, record, get_merged)
+            }
+            _ => None,
+        }
+    }
+
+    /// Adds to `plan` the restrictions of each directory that it places. A site that merges the placement together with a cycle
+    /// finds nothing popped, so it must not get the placement first.
+    pub(super) fn repeat_restrictions(&mut self, plan: &mut Plan) -> CallResult<()> {
+        for index in 0..plan.operations.len() {
+            let Operation { inode, change: Change::Directory(ref change), .. } = plan.operations[index] else {
+                continue;
+            };
+            if change.placement.is_some() && Some(inode) != *self.new_inode {
+                let header = self.lock_home_header(inode, LockMode::Shared)?;
+                let restrictions = header.attributes.common.ownership.get_restrictions();
+                if restrictions.find_effective().is_some() {
+                    plan.operations.push(create_directory_operation(inode, get_next_stamp(plan), restrictions));
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// Publishes nothing if `inode` has been purged.
+    fn publish_restrictions(&mut self, inode: Inode) -> CallResult<()> {
+        let mut plan = Plan::default();
+        if is_directory_inode(inode) {
+            let (_, header) = self.lock_all_partitions(inode)?;
+            let restrictions = header.attributes.common.ownership.get_restrictions();
+            if !restrictions.is_empty() {
+                plan.operations.push(create_directory_operation(inode, self.create_first_stamp(), restrictions));
+            }
+        } else if let Some(record) = load_partial_record(inode, &mut (&mut *self.transaction, self.shard))? {
+            let change = FileChange::Restrict(record.attributes.ownership.get_restrictions().clone());
+            plan.files.push(FileUpdate { inode, before: Some(record.clone()), after: record });
+            append_file_change(&mut plan, inode, self.create_first_stamp(), |_| change);
+        }
+        self.transaction.write(self.shard, Write::Delete { key: RowKey::UnpublishedRestriction(inode).encode() });
+        Ok(self.apply_plan(&plan)?)
+    }
+
+    /// The stamp of the transaction's first operation. Requires the lock of its record.
+    pub(super) fn create_first_stamp(&self) -> Stamp {
+        let (time, origin) = (self.transaction.get_timestamp(), self.service.store.site);
+        Stamp { timestamp: Timestamp { time, origin, sequence: Timestamp::FIRST_SEQUENCE }, wall_time: self.now }
+    }
+}

@@ -1,0 +1,180 @@
+//! Races that take a file or directory out of a private directory.
+
+use std::rc::Rc;
+use std::time::Duration;
+
+use pandofs_crdt::testing::parse_command;
+use pandofs_fsck::check_cluster;
+use pandofs_protocol::{AttributeChanges, ConflictKind, Error, Ownership};
+use pandofs_runtime_sim::Simulation;
+use pandofs_server::SimulatedCluster;
+use pandofs_transport::SiteId;
+
+use crate::scenarios::run_command;
+use crate::session::{Session, to_text};
+use crate::tree::{Tree, read_common_tree, read_tree};
+use crate::{isolate_sites, merge_sites, start_cluster};
+
+const OWNER_UID: u32 = 1001;
+
+async fn run_script(cluster: &SimulatedCluster, site_index: u16, script: &str) {
+    let session = Session::open_as(cluster, site_index, OWNER_UID, true);
+    for command in script.split(';') {
+        run_command(&session, &parse_command(command).unwrap()).await;
+    }
+}
+
+/// Runs `setup`, and then one of `scripts` at each site. The sites stay partitioned.
+async fn start_race(simulation: &Simulation, setup: &str, scripts: &[&str]) -> Rc<SimulatedCluster> {
+    let cluster = start_cluster(simulation, 3, 2).await;
+    run_script(&cluster, 0, &format!("mkdir public; mkdir open; mkdir private 700; mkdir team 750; {setup}")).await;
+    simulation.sleep(Duration::from_secs(3)).await;
+    merge_sites(&cluster).await;
+    isolate_sites(simulation);
+    for (site_index, script) in (0..).zip(scripts) {
+        run_script(&cluster, site_index, script).await;
+    }
+    cluster
+}
+
+pub async fn pull_from_all(cluster: &SimulatedCluster, site_index: u16) -> Tree {
+    let origins = Vec::from_iter(cluster.layout.list_sites().filter(|site| site.0 != site_index));
+    cluster.pull_operations(SiteId(site_index), &origins).await;
+    read_tree(&Session::open(cluster, site_index)).await
+}
+
+/// `PATH=MODE` for what has another mode than it was created with.
+fn format_restricted_paths(tree: &Tree) -> String {
+    let modes = tree.iter().filter(|(path, _)| path.contains('/')).map(|(path, node)| (path, node.attributes.mode));
+    let restricted = modes.filter(|(path, mode)| ![0o755, 0o644].contains(mode) && !path.ends_with("private"));
+    Vec::from_iter(restricted.map(|(path, mode)| format!("{path}={mode:o}"))).join(" ")
+}
+
+/// Each site must reach `expected` when it merges first, so without the restrictions of another.
+fn check_race(setup: &str, scripts: &[&str], expected: &str) {
+    for site_index in 0..3 {
+        Simulation::run(site_index.into(), async |simulation| {
+            let cluster = start_race(simulation, setup, scripts).await;
+            let tree = pull_from_all(&cluster, site_index).await;
+            assert_eq!(format_restricted_paths(&tree), expected, "{scripts:?} at site {site_index}");
+            merge_sites(&cluster).await;
+            assert_eq!(format_restricted_paths(&read_common_tree(&cluster).await), expected, "{scripts:?}");
+            assert_eq!(Vec::from_iter(check_cluster(&cluster.administrator).await.list_problems()), [""; 0]);
+        });
+    }
+}
+
+#[test]
+fn lost_move_into_a_private_directory_keeps_its_access() {
+    let (setup, rename) = ("mkdir public/d; create public/f old", "mv public/d public/e; mv public/f public/g");
+    check_race(setup, &["mv public/d private/d; mv public/f team/f", rename], "public/e=700 public/g=640");
+}
+
+#[test]
+fn races_between_directories_with_equal_access_restrict_nothing() {
+    let setup = "mkdir public/d; create public/f old; mkdir team/a; mkdir team/b; create team/f old; mkdir open/a; mkdir open/b";
+    let first = "mv public/d open/d; mv public/f open/f; write open/f new; mv team/f team/a/f; mv open/a open/b/a";
+    check_race(
+        setup,
+        &[first, "mv public/d public/e; mv public/f public/g; mv team/f team/b/f; mv open/b open/a/b"],
+        "",
+    );
+}
+
+#[test]
+fn move_out_of_a_private_directory_publishes_what_its_site_has_merged() {
+    let setup = "mkdir private/d; create private/f old; write private/f new";
+    check_race(setup, &["mkdir open/d", "mv private/d public/d; mv private/f public/f"], "");
+}
+
+#[test]
+fn undone_move_into_a_private_directory_keeps_its_access() {
+    let scripts = ["mv private public/d/private", "mv public/d private/d; create private/d/f secret"];
+    check_race("mkdir public/d", &scripts, "public/d=700");
+}
+
+#[test]
+fn restriction_covers_what_the_same_merge_takes_out_of_the_directory() {
+    let scripts = ["mv public/d private/d; mv public/x private/d/x", "mv public/d public/e; mv public/x public/y"];
+    check_race("mkdir public/d; mkdir public/x", &scripts, "public/e=700 public/y=700");
+}
+
+#[test]
+fn link_or_move_that_races_a_private_write_does_not_publish_it() {
+    check_race("create private/f old", &["write private/f secret", "mv private/f public/f"], "public/f=600");
+    let scripts = ["mv public/f private/f; write private/f secret", "ln public/f open/f"];
+    check_race("create public/f old", &scripts, "open/f=600 private/f=600");
+    let scripts = ["mv public/f private/f; write private/f secret; rm private/f", "mv public/f open/f"];
+    check_race("create public/f old", &scripts, "open/f=600");
+}
+
+#[test]
+fn private_write_to_a_file_with_many_links_stays_private() {
+    let format_script =
+        |command: &str| Vec::from_iter((0..10).map(|index| format!("{command} private/{index}"))).join(";");
+    let setup = format!("create private/f old; {}; ln private/f public/f", format_script("ln private/f"));
+    let (write, removal) = ("rm public/f; write private/f secret", format!("rm private/f; {}", format_script("rm")));
+    check_race(&setup, &[write, &format!("{removal}; rm public/f")], "public/f=600");
+    let links = Vec::from_iter((0..10).map(|index| format!("private/{index}=600"))).join(" ");
+    check_race(&setup, &[write, "mv public/f public/g"], &format!("{links} private/f=600 public/g=600"));
+    check_race(&setup, &["mkdir open/d", "write public/f new"], "");
+}
+
+#[test]
+fn chmod_lifts_a_listed_restriction_although_a_site_merges_the_race_later() {
+    Simulation::run(1, async |simulation| {
+        let setup =
+            "mkdir public/d; create public/d/a 1; create public/d/b 2; create public/d/c 3; create public/f old";
+        let first = "mv public/d private/d; mv public/f private/f; write private/f secret";
+        let cluster = start_race(simulation, setup, &[first, "mv public/d public/e; mv public/f public/g"]).await;
+        let tree = pull_from_all(&cluster, 1).await;
+        let [owner, other] = [OWNER_UID, 1002].map(|uid| Session::open_as(&cluster, 1, uid, true));
+        let list_races = async || {
+            let races = owner.list_conflicts().await.into_iter().filter(|each| each.kind == ConflictKind::AccessRace);
+            Vec::from_iter(races.map(|each| to_text(&each.path)))
+        };
+        let [directory, file] = ["public/e", "public/g"].map(|path| tree[path].attributes.inode);
+        assert_eq!(list_races().await, ["public/e", "public/g"]);
+        assert_eq!(other.open_file(file).await, Err(Error::AccessDenied));
+        assert!(owner.get_attributes(directory).await.unwrap().is_split);
+        for name in ["a", "b", "c"] {
+            assert_eq!(other.look_up(directory, name).await, Err(Error::AccessDenied));
+        }
+        owner.set_mode(directory, 0o755).await.unwrap();
+        owner.set_mode(file, 0o644).await.unwrap();
+        merge_sites(&cluster).await;
+        assert_eq!(format_restricted_paths(&read_common_tree(&cluster).await), "");
+        assert_eq!(list_races().await, [""; 0]);
+    });
+}
+
+/// Site 1 stands for one that has merged the race before its upgrade: it finds nothing to restrict by itself.
+#[test]
+fn site_that_has_merged_a_race_without_a_restriction_gets_that_of_another() {
+    Simulation::run(1, async |simulation| {
+        let scripts = ["mv public/d open/d; mv public/f open/f", "mv public/d public/e; mv public/f public/g"];
+        let cluster = start_race(simulation, "mkdir public/d; create public/f old", &scripts).await;
+        let tree = pull_from_all(&cluster, 1).await;
+        assert_eq!(format_restricted_paths(&tree), "");
+        Session::open(&cluster, 0).set_mode(tree["open"].attributes.inode, 0o700).await.unwrap();
+        merge_sites(&cluster).await;
+        assert_eq!(format_restricted_paths(&read_common_tree(&cluster).await), "public/e=700 public/g=600");
+    });
+}
+
+#[test]
+fn owner_who_could_not_enter_the_private_directory_loses_the_file_to_root() {
+    Simulation::run(1, async |simulation| {
+        let cluster = start_race(simulation, "create public/f old", &[]).await;
+        let root = Session::open(&cluster, 2);
+        let changes = AttributeChanges { uid: Some(1002), mode: Some(0o4777), ..AttributeChanges::default() };
+        root.set_attributes(read_tree(&root).await["public/f"].attributes.inode, changes).await.unwrap();
+        merge_sites(&cluster).await;
+        isolate_sites(simulation);
+        run_script(&cluster, 0, "mv public/f private/f").await;
+        run_script(&cluster, 1, "mv public/f public/g").await;
+        merge_sites(&cluster).await;
+        let ownership = read_common_tree(&cluster).await["public/g"].attributes.get_ownership();
+        assert_eq!(ownership, Ownership { uid: 0, gid: OWNER_UID, mode: 0o700 });
+    });
+}

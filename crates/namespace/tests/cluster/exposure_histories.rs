@@ -1,0 +1,199 @@
+//! Random histories in which no merge may let more users read content than could where it was written.
+//!
+//! The oracle uses only the paths and modes that each site shows. One user owns everything, so an *audience* has two bits:
+//! the other members of the group, and all remaining users.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use pandofs_fsck::check_cluster;
+use pandofs_protocol::{Error, Inode};
+use pandofs_runtime_sim::{Simulation, select_seeds};
+
+use crate::exposure::pull_from_all;
+use crate::session::Session;
+use crate::tree::{Node, Tree, read_common_tree, read_tree};
+use crate::{isolate_sites, merge_sites, start_cluster};
+
+type Audience = u16;
+
+const EVERYBODY: Audience = 0o11;
+const SITE_COUNT: usize = 3;
+const SETUP_STEP_COUNT: usize = 12;
+const STEP_COUNT: usize = 70;
+const DIRECTORY_MODES: [u16; 4] = [0o700, 0o755, 0o750, 0o755];
+
+fn list_ancestors<'a>(tree: &'a Tree, path: &'a str) -> impl Iterator<Item = &'a Node> {
+    path.match_indices('/').map(|(index, _)| &tree[&path[..index]])
+}
+
+/// Who can read the file, or search the directory, at `path`.
+fn compute_audience(tree: &Tree, path: &str) -> Audience {
+    let own_bits = tree[path].attributes.mode >> if tree[path].content.is_some() { 2 } else { 0 };
+    list_ancestors(tree, path).fold(EVERYBODY & own_bits, |audience, node| audience & node.attributes.mode)
+}
+
+fn list_contents(tree: &Tree) -> impl Iterator<Item = (&String, &String)> {
+    tree.iter().filter_map(|(path, node)| Some((path, node.content.as_ref()?)))
+}
+
+struct WrittenContent {
+    site: usize,
+    step: usize,
+    /// The writer's site had merged all calls before this step.
+    merged_step: usize,
+    /// Those who could read it where it was written, or after a call at a site that showed it.
+    audience: Audience,
+    /// The directories above it at the writer's site, with their parents.
+    ancestors: BTreeMap<Inode, Inode>,
+}
+
+/// A call on a directory that applies to what other sites write below it, as `docs/semantics.md` states.
+struct Opening {
+    site: usize,
+    step: usize,
+    directory: Inode,
+    audience: Audience,
+    /// For a move that opens nothing at its own site: it counts only for a writer that saw `directory` in this parent.
+    former_parent: Option<Inode>,
+}
+
+#[derive(Default)]
+struct Oracle {
+    contents: BTreeMap<String, WrittenContent>,
+    openings: Vec<Opening>,
+    merged_steps: [usize; SITE_COUNT],
+    /// The checks of content from which some user had to be excluded.
+    private_check_count: usize,
+}
+
+impl Oracle {
+    fn record_call(&mut self, site: usize, step: usize, before: &Tree, after: &Tree) {
+        for (path, content) in list_contents(after) {
+            let (merged_step, ancestors) = (self.merged_steps[site], BTreeMap::new());
+            let new_content = WrittenContent { site, step, merged_step, audience: 0, ancestors };
+            let written = self.contents.entry(content.clone()).or_insert(new_content);
+            written.audience |= compute_audience(after, path);
+            if written.step == step {
+                written.ancestors.extend(list_ancestors(after, path).map(|node| (node.attributes.inode, node.parent)));
+            }
+        }
+        for (path, node) in after.iter().filter(|(_, node)| node.content.is_none()) {
+            let directory = node.attributes.inode;
+            let Some((old_path, old)) = before.iter().find(|(_, old)| old.attributes.inode == directory) else {
+                continue;
+            };
+            let audience = compute_audience(after, path);
+            let gained = audience & !compute_audience(before, old_path) | node.attributes.mode & !old.attributes.mode;
+            self.openings.push(Opening { site, step, directory, audience: gained & EVERYBODY, former_parent: None });
+            if old.parent != node.parent {
+                self.openings.push(Opening { site, step, directory, audience, former_parent: Some(old.parent) });
+            }
+        }
+        self.openings.retain(|opening| opening.audience != 0);
+    }
+
+    fn check_tree(&mut self, tree: &Tree) {
+        for (path, content) in list_contents(tree) {
+            let written = &self.contents[content];
+            let is_applicable = |opening: &&Opening| {
+                let seen_parent = written.ancestors.get(&opening.directory);
+                let is_ancestor = || list_ancestors(tree, path).any(|node| node.attributes.inode == opening.directory);
+                opening.step > if opening.site == written.site { written.step } else { written.merged_step }
+                    && match opening.former_parent {
+                        Some(parent) => seen_parent == Some(&parent),
+                        None => seen_parent.is_some() || is_ancestor(),
+                    }
+            };
+            let allowed =
+                self.openings.iter().filter(is_applicable).fold(written.audience, |all, each| all | each.audience);
+            self.private_check_count += usize::from(allowed != EVERYBODY);
+            let excess = compute_audience(tree, path) & !allowed;
+            let modes = Vec::from_iter(tree.iter().map(|(path, node)| format!("{path} {:o}", node.attributes.mode)));
+            assert!(excess == 0, "audience {excess:#o} can read {content} at {path} in {modes:#?}");
+        }
+    }
+}
+
+/// The first steps create the directories and files on which later ones race.
+async fn run_random_call(simulation: &Simulation, session: &Session, tree: &Tree, step: usize) -> Result<(), Error> {
+    let generate_below = |limit: usize| simulation.generate_random_below(limit as u64) as usize;
+    let choose_node = |is_file: bool| {
+        let nodes = Vec::from_iter(tree.iter().filter(|(_, node)| node.content.is_some() == is_file));
+        nodes.get(generate_below(nodes.len().max(1))).copied().ok_or(Error::NotFound)
+    };
+    let (parent_path, parent) = choose_node(false).map(|(path, node)| (path, node.attributes.inode))?;
+    let (content, file_name) = (format!("content-{step}"), ["f", "g", "h"][generate_below(3)]);
+    let (directory_name, mode) = (format!("d{step}"), DIRECTORY_MODES[step % DIRECTORY_MODES.len()]);
+    let choice = match step {
+        0..6 => 0,
+        6..9 => 1,
+        9..SETUP_STEP_COUNT => 4,
+        _ => generate_below(28),
+    };
+    let (path, node) = choose_node((4..20).contains(&choice))?;
+    let (inode, source) = (node.attributes.inode, (node.parent, &node.name[..]));
+    let (description, result) = match choice {
+        0 => (
+            format!("mkdir {parent_path}/{directory_name} {mode:o}"),
+            session.make_directory_with_mode(parent, &directory_name, mode).await.map(drop),
+        ),
+        1..4 => (
+            format!("create {parent_path}/{file_name}"),
+            session.create_file(parent, file_name, &content).await.map(drop),
+        ),
+        4..6 => {
+            (format!("ln {path} {parent_path}/{file_name}"), session.link(inode, parent, file_name).await.map(drop))
+        }
+        6..12 => (format!("write {path}"), session.write_file(inode, &content).await.map(drop)),
+        12..17 => (format!("mv {path} {parent_path}/{file_name}"), session.rename(source, (parent, file_name)).await),
+        _ if inode == Inode::ROOT => return Ok(()),
+        17..21 => (format!("rm {path}"), session.remove(node.parent, &node.name, node.content.is_none()).await),
+        21 => (format!("chmod {mode:o} {path}"), session.set_mode(inode, mode).await.map(drop)),
+        22 => {
+            (format!("rename {path} to {directory_name}"), session.rename(source, (node.parent, &directory_name)).await)
+        }
+        _ => (format!("mv {path} {parent_path}/"), session.rename(source, (parent, &node.name)).await),
+    };
+    println!("{description}: {result:?}");
+    result
+}
+
+async fn run_history(simulation: &Simulation, split_threshold: u64) -> usize {
+    let cluster = start_cluster(simulation, SITE_COUNT, split_threshold).await;
+    let sessions = Vec::from_iter((0..SITE_COUNT as u16).map(|site| Session::open_as(&cluster, site, 1001, true)));
+    let mut oracle = Oracle::default();
+    for step in 0..STEP_COUNT {
+        let site =
+            if step < SETUP_STEP_COUNT { 0 } else { simulation.generate_random_below(SITE_COUNT as u64) as usize };
+        print!("step {step}, site {site}: ");
+        if step == SETUP_STEP_COUNT {
+            println!("merge");
+            simulation.sleep(Duration::from_secs(1)).await;
+            merge_sites(&cluster).await;
+            isolate_sites(simulation);
+            oracle.merged_steps = [step; SITE_COUNT];
+        } else if step > SETUP_STEP_COUNT && simulation.generate_random_below(8) == 0 {
+            println!("pull");
+            oracle.merged_steps[site] = step;
+            oracle.check_tree(&pull_from_all(&cluster, site as u16).await);
+        } else {
+            let before = read_tree(&sessions[site]).await;
+            assert_ne!(run_random_call(simulation, &sessions[site], &before, step).await, Err(Error::Inconsistent));
+            oracle.record_call(site, step, &before, &read_tree(&sessions[site]).await);
+        }
+    }
+    merge_sites(&cluster).await;
+    oracle.check_tree(&read_common_tree(&cluster).await);
+    assert_eq!(Vec::from_iter(check_cluster(&cluster.administrator).await.list_problems()), [""; 0]);
+    oracle.private_check_count
+}
+
+#[test]
+fn no_merge_widens_the_audience_of_content() {
+    let run_seed = |seed: u64| {
+        println!("seed {seed}");
+        Simulation::run(seed, async |simulation| run_history(simulation, [4000, 1][seed as usize % 2]).await)
+    };
+    assert!(select_seeds(0..16).map(run_seed).sum::<usize>() > 0, "no history had private content");
+}

@@ -12,16 +12,17 @@ use std::time::Duration;
 
 use bytes::BufMut;
 use pandofs_protocol::limits::{MAX_LOCKS_PER_FILE, MAX_LOCKS_PER_HOLDER};
-use pandofs_protocol::{Error, FileLock, Inode, LOCK_LEASE, LockHolder, SetLocks};
+use pandofs_protocol::{Error, FileLock, Inode, LOCK_LEASE, LockHolder};
 use pandofs_runtime::codec::encode;
 use pandofs_runtime::{HashMap, probe};
 use pandofs_store::{SITE_LOCAL_TAG, Write};
 use pandofs_transport::ShardId;
 use serde::{Deserialize, Serialize};
 
+use crate::application::NodeState;
 use crate::file::{RowSource, load_partial_record};
 use crate::locks::get_file_lock;
-use crate::revival::{OPENED_NOW, list_revivals, load_handle_target};
+use crate::revival::{Handle, OPENED_NOW, list_revivals, load_handle_target};
 use crate::rows::decode_stored;
 use crate::service::NamespaceService;
 
@@ -57,6 +58,29 @@ impl FileLocks {
 
     pub fn has_holder(&self, holder: LockHolder) -> bool {
         self.holdings.iter().any(|each| each.holder == holder)
+    }
+
+    pub fn has_other_holder(&self, holder: Option<LockHolder>) -> bool {
+        self.holdings.iter().any(|each| Some(each.holder) != holder)
+    }
+
+    /// Those of `locks` that `holder` does not have yet.
+    pub fn list_added_locks(&self, holder: LockHolder, locks: &[FileLock]) -> Vec<FileLock> {
+        let held = self.holdings.iter().filter(|each| each.holder == holder).flat_map(|each| &each.locks);
+        locks.iter().copied().filter(|lock| !held.clone().any(|other| other.includes(lock))).collect()
+    }
+
+    /// The rows that have `holder`, or else the one of the file in which `handle` continues.
+    pub fn load_for_handle<S: RowSource>(
+        handle: Handle,
+        holder: Option<LockHolder>,
+        source: &mut S,
+    ) -> Result<Vec<Self>, S::Error> {
+        let rows = holder.map(|holder| Self::load_for_holder(handle.inode, holder, source)).transpose()?;
+        match rows.filter(|rows| !rows.is_empty()) {
+            Some(rows) => Ok(rows),
+            None => Ok(vec![Self::load(handle.find_inode(source)?, source)?]),
+        }
     }
 
     /// The rows that have `holder`, which has registered as one of `inode`. Empty if it has no lock left there.
@@ -118,17 +142,18 @@ impl FileLocks {
         others.into_iter().find_map(|each| each.find_conflict(requested))
     }
 
-    /// Applies `request`, for which [`Self::find_conflict`] has found nothing, and evicts the holders in its way.
+    /// Gives `holder` the `locks`, for which [`Self::find_conflict`] has found nothing, and evicts the holders in their way.
     pub fn replace_locks(
-        mut self,
-        request: &SetLocks,
+        &mut self,
+        holder: LockHolder,
+        locks: &[FileLock],
         is_expired: impl Fn(LockHolder) -> bool,
-    ) -> Result<Write, Error> {
-        self.holdings.retain(|each| each.holder != request.holder);
+    ) -> Result<(), Error> {
+        self.holdings.retain(|each| each.holder != holder);
         let holder_count = self.holdings.len();
-        self.holdings.retain(|each| each.find_conflict(&request.locks).is_none());
+        self.holdings.retain(|each| each.find_conflict(locks).is_none());
         let is_full = |holdings: &[Holding]| {
-            holdings.iter().map(|each| each.locks.len()).sum::<usize>() + request.locks.len() > MAX_LOCKS_PER_FILE
+            holdings.iter().map(|each| each.locks.len()).sum::<usize>() + locks.len() > MAX_LOCKS_PER_FILE
         };
         if is_full(&self.holdings) {
             self.holdings.retain(|each| !is_expired(each.holder));
@@ -139,15 +164,15 @@ impl FileLocks {
         if self.holdings.len() < holder_count {
             probe!("namespace.lock_holder_evicted");
         }
-        if !request.locks.is_empty() {
-            self.holdings.push(Holding { holder: request.holder, locks: request.locks.clone() });
+        if !locks.is_empty() {
+            self.holdings.push(Holding { holder, locks: locks.to_vec() });
         }
+        Ok(())
+    }
+
+    pub fn create_write(&self) -> Write {
         let key = encode_key(self.inode).into();
-        Ok(if self.holdings.is_empty() {
-            Write::Delete { key }
-        } else {
-            Write::Put { key, value: encode(&self.holdings) }
-        })
+        if self.holdings.is_empty() { Write::Delete { key } } else { Write::Put { key, value: encode(&self.holdings) } }
     }
 }
 
@@ -164,27 +189,32 @@ fn encode_key(inode: Inode) -> Vec<u8> {
     key
 }
 
+pub(crate) fn decode_key(key: &[u8]) -> Option<Inode> {
+    Some(Inode(u64::from_be_bytes(key.strip_prefix(&[SITE_LOCAL_TAG, LOCKS_TAG])?.try_into().ok()?)))
+}
+
 /// When this node last heard from each holder, for those heard within about two leases.
 #[derive(Default)]
-pub(crate) struct Leases {
+pub(crate) struct LockLeases {
     renewed_at: HashMap<LockHolder, Duration>,
     pruned_at: Duration,
 }
 
-impl NamespaceService {
-    pub fn renew_lease(&self, holder: LockHolder) {
-        let (now, leases) = (self.store.router.runtime.get_monotonic_time(), &mut *self.leases.borrow_mut());
+impl NodeState {
+    pub fn renew_lock_lease(&self, holder: LockHolder) {
+        let Some(store) = self.store.upgrade() else { return };
+        let (now, leases) = (store.router.runtime.get_monotonic_time(), &mut *self.lock_leases.borrow_mut());
         if now - leases.pruned_at > LOCK_LEASE {
-            leases
-                .renewed_at
-                .retain(|_, renewed_at| self.state.pauses.get_running_time(*renewed_at..now) <= LOCK_LEASE);
+            leases.renewed_at.retain(|_, renewed_at| self.pauses.get_running_time(*renewed_at..now) <= LOCK_LEASE);
             leases.pruned_at = now;
         }
         leases.renewed_at.insert(holder, now);
     }
+}
 
+impl NamespaceService {
     pub fn get_renewal_time(&self, holder: LockHolder) -> Option<Duration> {
-        self.leases.borrow().renewed_at.get(&holder).copied()
+        self.state.lock_leases.borrow().renewed_at.get(&holder).copied()
     }
 
     /// Tells whether a holder has been silent for a whole lease, during which this node has run and led `shard`.
@@ -192,7 +222,7 @@ impl NamespaceService {
         let now = self.store.router.runtime.get_monotonic_time();
         let leading_since = self.store.shards.get_leadership_start(shard).unwrap_or(now);
         move |holder| {
-            let renewed_at = self.leases.borrow().renewed_at.get(&holder).copied().unwrap_or_default();
+            let renewed_at = self.state.lock_leases.borrow().renewed_at.get(&holder).copied().unwrap_or_default();
             self.state.pauses.get_running_time(renewed_at.max(leading_since)..now) > LOCK_LEASE
         }
     }

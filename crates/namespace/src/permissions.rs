@@ -2,8 +2,9 @@
 
 use pandofs_crdt::{AttributeUpdate, FileKind, FileTime, Ownership};
 use pandofs_protocol::{
-    AccessMask, AttributeChanges, Capability, Credentials, Error, HandleAccess, Inode, TimeUpdate, mode_bits,
+    AccessMask, AttributeChanges, Capability, Credentials, Error, HandleAccess, HolderId, Inode, TimeUpdate, mode_bits,
 };
+use pandofs_store::StoreError;
 use pandofs_transport::Role;
 
 const SET_UID: u32 = mode_bits::SET_UID as u32;
@@ -16,6 +17,8 @@ const ALL_MODE_BITS: u32 = mode_bits::ALL as u32;
 pub(crate) struct User {
     credentials: Credentials,
     pub is_root_trusted: bool,
+    /// The mount or library client that has sent the request.
+    pub holder: Option<HolderId>,
     is_squashed: bool,
     /// What the tokens of the request prove.
     pub handle_accesses: Vec<(Inode, HandleAccess)>,
@@ -28,7 +31,7 @@ impl User {
         if !is_root_trusted {
             credentials.squash_root();
         }
-        Self { credentials, is_root_trusted, is_squashed, handle_accesses: Vec::new() }
+        Self { credentials, is_root_trusted, is_squashed, handle_accesses: Vec::new(), holder: None }
     }
 
     pub fn with_handle_accesses(self, handle_accesses: Vec<(Inode, HandleAccess)>) -> Self {
@@ -39,6 +42,14 @@ impl User {
     pub fn create_writer(&self, credentials: &Credentials, inode: Inode) -> Self {
         Self::new(credentials.clone(), Role::Client { is_root_trusted: self.is_root_trusted })
             .with_handle_accesses(vec![(inode, self.get_handle_access(inode))])
+    }
+
+    pub fn with_holder(self, holder: Option<HolderId>) -> Self {
+        Self { holder, ..self }
+    }
+
+    pub fn get_holder(&self) -> Result<HolderId, StoreError> {
+        self.holder.ok_or(StoreError::InvalidRequest)
     }
 
     pub fn get_handle_access(&self, inode: Inode) -> HandleAccess {

@@ -7,7 +7,7 @@
 //! the handles from before the revival continue in the new one.
 
 use pandofs_crdt::Inode;
-use pandofs_protocol::{Error, VersionId};
+use pandofs_protocol::{Error, FileReference, VersionId};
 use pandofs_runtime::probe;
 use pandofs_store::Interrupt;
 use pandofs_transport::SiteId;
@@ -70,6 +70,15 @@ pub(crate) struct Handle {
 }
 
 impl Handle {
+    pub fn from_reference(site: SiteId, FileReference { inode, opened_at, base, .. }: FileReference) -> Self {
+        Self { site, inode, opened_at, base }
+    }
+
+    /// The inode of [`Self::find_file`], or else that of the handle.
+    pub fn find_inode<S: RowSource>(self, source: &mut S) -> Result<Inode, S::Error> {
+        Ok(self.find_file(source)?.map_or(self.inode, |file| file.inode))
+    }
+
     /// Like [`load_handle_target`]. A writer also continues in the conflict copy that has outlived its file with its version.
     /// `None` after a purge, and for a conflict copy that has lost its name.
     pub fn find_file<S: RowSource>(self, source: &mut S) -> Result<Option<File>, S::Error> {

@@ -17,9 +17,9 @@ use pandofs_transport::{Role, Service, ShardId, ShardRequest, register_shard_ser
 
 use crate::application::NodeState;
 use crate::commit_reservations::Reservations;
-use crate::file_locks::{Leases, validate_locks};
+use crate::file_locks::validate_locks;
 use crate::mapping_claims::MappingClaims;
-use crate::mutation::validate_group;
+use crate::mutation::{validate_commits, validate_group};
 use crate::permissions::User;
 use crate::query::tokens::{attach_tokens, verify_tokens};
 use crate::query::{Listings, PartitionReads};
@@ -66,7 +66,6 @@ pub(crate) struct NamespaceService {
     pub listings: RefCell<Listings>,
     pub partition_reads: RefCell<PartitionReads>,
     pub token_secret: OnceCell<TokenSecret>,
-    pub leases: RefCell<Leases>,
     pub mapping_claims: RefCell<MappingClaims>,
     pub reservations: RefCell<Reservations>,
 }
@@ -81,15 +80,20 @@ impl NamespaceService {
             listings,
             partition_reads: RefCell::default(),
             token_secret: OnceCell::new(),
-            leases: RefCell::default(),
             mapping_claims: RefCell::default(),
             reservations: RefCell::default(),
         });
+        router.runtime.spawn(service.clone().sweep_file_leaders());
         router.runtime.spawn(service.clone().pin_stable_cycles());
         for shard in router.layout.list_shards().skip(1) {
             router.runtime.spawn(service.clone().record_union_access(shard));
         }
-        let is_poll = |request: &Request| matches!(request.call, Call::PollLease { .. } | Call::RenewLocks { .. });
+        let is_poll = |request: &Request| {
+            matches!(
+                request.call,
+                Call::PollLease { .. } | Call::RenewLocks { .. } | Call::PollFiles(_) | Call::PollDirectoryMoves { .. }
+            )
+        };
         register_shard_service_with_polls(&router, Service::Namespace, is_poll, move |request| {
             service.clone().serve_request(request).map_err(StoreError::to_route_error)
         });
@@ -108,16 +112,19 @@ impl NamespaceService {
         };
         // A call counts on arrival, because it can wait for a quorum or a disk.
         if let Call::SetLocks(SetLocks { holder, .. }) | Call::RenewLocks { holder, .. } = body.call {
-            self.renew_lease(holder);
+            self.state.renew_lock_lease(holder);
         }
-        body.call.get_mark_holder().into_iter().for_each(|holder| self.renew_lease(holder));
+        body.call.get_mark_holder().into_iter().for_each(|holder| self.state.renew_lock_lease(holder));
         if let Err(error) = self.wait_for_mapped_writes(&body).await {
             return Ok(Response::Error(error));
         }
         if let Some(response) = self.check_purge_log(shard, &body.call).await? {
             return Ok(response);
         }
-        let user = User::new(body.credentials, caller.role).with_handle_accesses(handle_accesses);
+        self.admit_request(shard, &body).await?;
+        self.prepare_lock_call(shard, body.holder, &body.call).await?;
+        let credentials = body.call.get_only_version().map_or(body.credentials, |version| version.credentials.clone());
+        let user = User::new(credentials, caller.role).with_handle_accesses(handle_accesses).with_holder(body.holder);
         let start_time = self.store.router.runtime.get_monotonic_time();
         let mut response = match (body.request_id, &body.cache) {
             (_, &Some(CacheRequest::Read { session, is_under_lease })) if body.call.can_lease() => {
@@ -130,9 +137,11 @@ impl NamespaceService {
                 self.wait_for_reservations(request_id.client, &body.call).await;
                 let response = self.serve_mutation(shard, &user, request_id, &body.call, cache.as_ref()).await;
                 // The client renews a mark only after this reply.
-                body.call.get_mark_holder().into_iter().for_each(|holder| self.renew_lease(holder));
+                body.call.get_mark_holder().into_iter().for_each(|holder| self.state.renew_lock_lease(holder));
                 response.iter().for_each(|response| self.update_reservations(request_id.client, &body.call, response));
                 if let Ok(Response::Reply(reply) | Response::Leased(Ok(reply), _)) = &response {
+                    self.end_lock_waits(shard, body.holder, &body.call, reply);
+                    self.wait_for_refreshes(shard, body.holder, reply).await;
                     self.pass_on_access(shard, &body.call).await?;
                     self.keep_written_directories(shard, reply).await;
                 }
@@ -142,10 +151,17 @@ impl NamespaceService {
         };
         if let Ok(response) = &mut response {
             redirect_removed_member(&self.state, shard, &body.call, response);
+            self.filter_response(shard, body.holder, response);
             self.hide_claimed_files(body.claimant, response);
         }
-        let is_call = !matches!(body.call, Call::PollLease { .. } | Call::WatchClaims(_))
-            && matches!(caller.role, Role::Client { .. });
+        let is_call = !matches!(
+            body.call,
+            Call::PollLease { .. }
+                | Call::WatchClaims(_)
+                | Call::PollFiles(_)
+                | Call::PollDirectoryMoves { .. }
+                | Call::WaitForLock(_)
+        ) && matches!(caller.role, Role::Client { .. });
         if is_call && matches!(response, Ok(Response::Reply(_) | Response::Error(_) | Response::Leased(..))) {
             let latency = self.store.router.runtime.get_monotonic_time() - start_time;
             self.state.latencies.borrow_mut().record_call(body.call.is_mutation(), latency);
@@ -212,12 +228,11 @@ impl NamespaceService {
                 let location = revive.purged.as_ref().and_then(|purged| purged.location.as_ref());
                 location.map_or(Ok(()), |location| validate_location(&location.parent, &location.name))?;
             }
-            Call::Acquire(_)
-            | Call::CommitFiles(_)
-            | Call::PollFiles(_)
-            | Call::WaitForLock(_)
-            | Call::ListBlockingHolders { .. }
-            | Call::PollDirectoryMoves { .. } => return Err(Error::NotSupported),
+            Call::PollDirectoryMoves { .. } => return Err(Error::NotSupported),
+            Call::PollFiles(_) | Call::ListBlockingHolders { .. } if shard == ShardId::TOPOLOGY => {
+                return Err(Error::WrongShard);
+            }
+            Call::CommitFiles(commits) => validate_commits(commits)?,
             Call::CommitGroup(commits) => validate_group(commits)?,
             Call::SetLocks(request) => validate_locks(&request.locks)?,
             Call::Peer { .. } | Call::RenewHandles(HandleRenewal { shard: ShardId::TOPOLOGY, .. })

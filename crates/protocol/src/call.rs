@@ -11,8 +11,8 @@ use crate::cache::CacheRequest;
 use crate::{
     AccessMask, Acquire, AttributeChanges, ChangeToken, ClaimTicket, ClaimWatch, Claimant, CommitFiles, Credentials,
     DisplacementFilter, FileKind, FileLock, FilePoll, HandleRenewal, HandleTicket, HolderId, Inode, InodeToken,
-    ListingId, Location, LockHolder, LockRegistration, LockWait, MappingClaim, NameHash, NewDelegation, Ownership,
-    PROTOCOL_VERSION, RequestId, Sequence, SetLocks, ShardMap, TimeUpdate, VersionId,
+    ListingId, Location, LockHolder, LockRegistration, LockWait, MappingClaim, NameHash, NewDelegation, NewVersion,
+    Ownership, PROTOCOL_VERSION, RequestId, Sequence, SetLocks, ShardMap, TimeUpdate, VersionId,
 };
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -349,6 +349,14 @@ impl Call {
         match *self {
             Self::Create(Create { mark_holder: holder, .. }) | Self::CheckTruncation { holder, .. } => holder,
             Self::Commit(Commit { truncation: Truncation::Announce(holder), .. }) => Some(holder),
+            _ => None,
+        }
+    }
+
+    /// The version of a [`Self::CommitFiles`] of one file.
+    pub fn get_only_version(&self) -> Option<&NewVersion> {
+        match self {
+            Self::CommitFiles(CommitFiles { files, .. }) if files.len() == 1 => files[0].version.as_deref(),
             _ => None,
         }
     }

@@ -14,8 +14,8 @@ use pandofs_transport::ShardId;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    AccessMask, Attributes, ChangeToken, Credentials, Error, FileLocation, FileLock, Inode, LockHolder,
-    LockRegistration, NewContent, OpenFile, PurgedFile, TimeUpdate, VersionId,
+    AccessMask, Attributes, ChangeToken, Commit, Credentials, Error, FileLocation, FileLock, Inode, LockHolder,
+    LockRegistration, NewContent, OpenFile, PurgedFile, TimeUpdate, Truncation, VersionId,
 };
 
 /// A mount or library client, drawn at random. A restarted mount process can continue with the id and its delegations.
@@ -158,6 +158,26 @@ pub struct FileCommit {
     pub disposition: Disposition,
     /// Replaces the stored locks of this holder, which the client then renews. It needs [`Delegation::may_grant_locks`].
     pub locks: Option<(LockHolder, Vec<FileLock>)>,
+}
+
+impl FileCommit {
+    pub fn to_commit(&self) -> Option<Commit> {
+        let version = self.version.as_ref()?;
+        Some(Commit {
+            inode: self.file.inode,
+            base: self.file.base?,
+            content: version.content.clone(),
+            rebase_on_remote: false,
+            keeps_base: version.keeps_base,
+            opened_at: self.file.opened_at,
+            lock_holder: version.lock_holder,
+            stale_count: 0,
+            atime: version.atime,
+            ctime: version.ctime,
+            is_mtime_explicit: version.is_mtime_explicit,
+            truncation: if version.is_rewrite { Truncation::Applied(None) } else { Truncation::None },
+        })
+    }
 }
 
 /// What becomes of a delegation.

@@ -73,6 +73,12 @@ impl FileLock {
         Self::DELEGATION.contains(self)
     }
 
+    /// Whether whoever has this lock also has `other`.
+    pub fn includes(&self, other: &Self) -> bool {
+        let has_range = self.range.start <= other.range.start && other.range.end <= self.range.end;
+        self.owner == other.owner && self.is_exclusive >= other.is_exclusive && has_range
+    }
+
     /// Whether different owners cannot hold both locks.
     pub fn excludes(&self, other: &Self) -> bool {
         let is_same_family = std::mem::discriminant(&self.owner) == std::mem::discriminant(&other.owner);

@@ -67,6 +67,11 @@ impl Default for LeaderTimeouts {
 }
 
 impl LeaderTimeouts {
+    /// For how long a waiter keeps its position after the leader has last examined its call.
+    pub fn get_waiter_lifetime(&self) -> Duration {
+        self.queue_poll + self.queue_grace
+    }
+
     /// Replaces each timeout by the result of `scale`.
     pub fn scale_each(self, mut scale: impl FnMut(Duration) -> Duration) -> Self {
         Self {

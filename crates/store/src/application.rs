@@ -6,7 +6,7 @@ use pandofs_storage::{DeltaCombiner, Table};
 use pandofs_transport::ShardId;
 use serde::{Deserialize, Serialize};
 
-use crate::{Attachment, ComputePool, JobAborted, JobStep, PendingValues, RemoteOperations, WriteBatch};
+use crate::{Attachment, ComputePool, JobAborted, JobStep, PendingChange, PendingValues, RemoteOperations, WriteBatch};
 
 /// A job is a site-wide transaction that the topology leader runs in steps. A site runs one job at a time.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -51,6 +51,12 @@ pub trait Application {
     /// ignored.
     fn observe_writes(&self, shard: ShardId, writes: &WriteBatch);
 
+    /// Runs on the leader of `shard` before a transaction that writes rows of the application is proposed. That waits for the
+    /// result. The function must not call the store.
+    fn announce_change(&self, _shard: ShardId, _change: PendingChange) -> Option<LocalBoxFuture<'static, ()>> {
+        None
+    }
+
     /// Answers [`crate::Transaction::compute_value`] on the leader of its shard.
     fn compute_value(&self, _request: &[u8], _pending: &mut PendingValues) -> Bytes {
         Bytes::new()
@@ -66,7 +72,7 @@ pub trait Application {
     fn needs_maintenance(&self, shard: ShardId) -> bool;
 
     /// Runs from when this node starts to serve `shard` as its leader, and is dropped when the term ends.
-    fn create_leader_task(&self, _shard: ShardId) -> LocalBoxFuture<'static, ()> {
+    fn create_leader_task(&self, _shard: ShardId, _term: u64) -> LocalBoxFuture<'static, ()> {
         Box::pin(std::future::ready(()))
     }
 

@@ -35,7 +35,7 @@ pub use merge::plan::{ComputePool, RemoteOperations};
 pub use options::StoreOptions;
 pub use pandofs_types::{LeaseKey, LeasePoll, LeaseWriter, LockId, LockMode, RequestId, SessionId, VersionVector};
 pub use read::Reads;
-pub use read::lease::GrantPolicy;
+pub use read::lease::{Author, GrantPolicy, PendingChange};
 pub use read::snapshot::{SiteSnapshot, SnapshotError, SnapshotId};
 pub use read::view::ReadView;
 pub use replication::import;

@@ -8,7 +8,9 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use pandofs_crdt::{FileKind, FileRecord, Inode};
-use pandofs_protocol::{Call, Commit, CommitOutcome, FileLocation, Reply, Response, Revive, VersionId};
+use pandofs_protocol::{
+    Call, Commit, CommitOutcome, CommitResult, CommitTarget, FileLocation, Refusal, Reply, Response, VersionId,
+};
 use pandofs_runtime::codec::encode;
 use pandofs_storage::{KeyRange, ScanLimit, Table};
 use pandofs_store::{SITE_LOCAL_TAG, Store, StoreError, Write, WriteBatch};
@@ -102,8 +104,12 @@ pub(super) async fn trim_purge_log(store: &Store, shard: ShardId, table: &Table,
 impl NamespaceService {
     /// The response to `call` if it would revive a file in the log of `shard`. Rows never change, so this needs no lock.
     pub async fn check_purge_log(&self, shard: ShardId, call: &Call) -> Result<Option<Response>, StoreError> {
-        let Call::Revive(revive) = call else { return Ok(None) };
-        let Revive { commit, purged: Some(purged) } = &**revive else { return Ok(None) };
+        let (commit, purged) = match (call, call.get_only_version().map(|version| &version.target)) {
+            (Call::Revive(revive), _) => (Some(revive.commit.clone()), &revive.purged),
+            (Call::CommitFiles(commits), Some(CommitTarget::Revival(purged))) => (commits.files[0].to_commit(), purged),
+            _ => return Ok(None),
+        };
+        let (Some(commit), Some(purged)) = (&commit, purged) else { return Ok(None) };
         let (inode, mut range) = (commit.inode, KeyRange::new(encode_key(purged.located_at), encode_key(u64::MAX)));
         loop {
             // A new leader may not have applied the purge yet.
@@ -125,7 +131,10 @@ impl NamespaceService {
                     is_deleted: true,
                     is_local_unlink: true,
                 };
-                return Ok(Some(Response::Reply(Reply::Commit(CommitOutcome::Deleted(location)))));
+                return Ok(Some(Response::Reply(match call {
+                    Call::Revive(_) => Reply::Commit(CommitOutcome::Deleted(location)),
+                    _ => Reply::Commits(CommitResult::Refused(vec![(0, Refusal::Deleted(location))])),
+                })));
             }
             range = range.start_after(last_key);
             self.store.router.runtime.yield_now().await;

@@ -70,7 +70,7 @@ impl Mutation<'_, '_> {
     /// Plans the pins of the revived files and conflict copies among `inodes`. A pin also changes other records and names,
     /// which the plan of another file would overwrite. So the pins take effect before the group, and each transaction has
     /// only those that change different rows.
-    fn plan_disjoint_pins(&mut self, inodes: impl Iterator<Item = Inode>) -> CallResult<Vec<Plan>> {
+    pub(super) fn plan_disjoint_pins(&mut self, inodes: impl Iterator<Item = Inode>) -> CallResult<Vec<Plan>> {
         let (mut pins, mut changed_records, mut changed_groups) = (Vec::new(), BTreeSet::new(), BTreeSet::new());
         for inode in inodes {
             let plan = self.create_plan(&Call::PinFile { inode })?;

@@ -40,6 +40,13 @@ impl NamespaceService {
                 }))
                 .await;
             }
+            Call::CommitFiles(commits) => {
+                let versions = commits.files.iter().filter_map(|each| Some((each.file.inode, each.version.as_ref()?)));
+                join_all(versions.map(async |(inode, version)| {
+                    search(&user.create_writer(&version.credentials, inode), inode).await
+                }))
+                .await;
+            }
             _ => {}
         }
     }

@@ -77,7 +77,11 @@ impl Mutation<'_, '_> {
         let token_locks = tokens.map(|(inode, mode)| transaction.lock(shard, get_token_lock(inode), mode));
         let token_locks = token_locks.fold(Ok(()), Result::and);
         let lock = get_directory_lock(request.directory);
-        let mut reply = token_locks.and(transaction.compute_value(shard, lock, &encode_inline(&request)));
+        let mut reply = token_locks.and(transaction.compute_value(
+            shard,
+            lock,
+            &encode_inline(&super::ComputedQuery::Excerpt(request)),
+        ));
         // The home partition of a split parent counts its subdirectories. Locking it later would take another round.
         for parent in [request.source_parent, request.target_parent].into_iter().flatten() {
             reply = self.lock_home_header(parent, LockMode::Shared).and(reply);
@@ -93,8 +97,13 @@ impl Mutation<'_, '_> {
 }
 
 /// Answers an encoded [`ExcerptRequest`] on the topology leader.
-pub(crate) fn serve_excerpt(state: &NodeState, store: &Store, request: &[u8], pending: &mut PendingValues) -> Bytes {
-    let request @ ExcerptRequest { directory, target_parent, .. } = decode_stored(request);
+pub(super) fn serve_excerpt(
+    state: &NodeState,
+    store: &Store,
+    request: ExcerptRequest,
+    pending: &mut PendingValues,
+) -> Bytes {
+    let ExcerptRequest { directory, target_parent, .. } = request;
     let has_space = target_parent.is_none() || !store.shards.is_out_of_space(ShardId::TOPOLOGY);
     let topology = state.topology.borrow_paths(|topology, is_match| {
         let find =

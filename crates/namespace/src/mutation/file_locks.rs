@@ -15,7 +15,7 @@ impl Mutation<'_, '_> {
         let source = &mut (&mut *self.transaction, self.shard);
         let SetLocks { inode, opened_at, base, .. } = *request;
         let file = Handle { site: self.service.store.site, inode, opened_at, base }.find_file(source)?;
-        let rows = if request.is_new_holder {
+        let mut rows = if request.is_new_holder {
             file.iter()
                 .try_for_each(|file| self.user.check_handle_access(inode, file.get_ownership(), AccessMask::NONE))?;
             vec![FileLocks::load(file.as_ref().map_or(inode, |file| file.inode), source)?]
@@ -32,11 +32,17 @@ impl Mutation<'_, '_> {
         {
             return Ok(LockOutcome::Conflict(conflict));
         }
-        for write in
-            rows.into_iter().map(|row| row.replace_locks(request, is_expired)).collect::<Result<Vec<_>, _>>()?
-        {
-            self.transaction.write(self.shard, write);
+        let added = rows[0].list_added_locks(request.holder, &request.locks);
+        for row in rows.iter().filter(|_| !added.is_empty()) {
+            if self.load_delegation(row.inode)?.is_some_and(|delegation| delegation.excludes_locks(self.user.holder)) {
+                return Ok(LockOutcome::Conflict(FileLock::DELEGATION[0]));
+            }
         }
+        if let Some(reserved) = self.service.find_reserved_lock(self.shard, self.user.holder, &rows, &added) {
+            return Ok(LockOutcome::Conflict(reserved));
+        }
+        rows.iter_mut().try_for_each(|row| row.replace_locks(request.holder, &request.locks, is_expired))?;
+        rows.iter().for_each(|row| self.transaction.write(self.shard, row.create_write()));
         Ok(LockOutcome::Granted { inode, version: file.map(|file| file.get_version().timestamp) })
     }
 }

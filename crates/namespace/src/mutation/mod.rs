@@ -6,10 +6,12 @@
 
 mod apply;
 mod attributes;
+mod commit_files;
 mod commit_group;
 mod content;
 mod copy_access;
 mod copy_location;
+mod delegation;
 mod entries;
 mod excerpt;
 mod file_locks;
@@ -31,21 +33,44 @@ use pandofs_protocol::{
     Call, Create, Error, NameHash, Redirect, Rename, Reply, RequestId, Response, XattrMode, compose_inode,
     get_inode_origin, is_directory_inode,
 };
-use pandofs_store::{Interrupt, LeaseWriter, StoreError, Transaction};
+use pandofs_runtime::codec::encode;
+use pandofs_store::{Author, Interrupt, LeaseWriter, PendingValues, Store, StoreError, Transaction};
 use pandofs_transport::ShardId;
+use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
+pub(crate) use self::commit_files::validate_commits;
 pub(crate) use self::commit_group::validate_group;
-use self::excerpt::Excerpt;
-pub(crate) use self::excerpt::serve_excerpt;
+use self::excerpt::{Excerpt, ExcerptRequest, serve_excerpt};
 use self::view::LockedHeader;
 use crate::application::NodeState;
+use crate::delegation::CommitQuery;
 use crate::permissions::User;
 use crate::retention::record_local_departures;
+use crate::rows::decode_stored;
 use crate::service::{Failure, NamespaceService, create_response};
 use crate::xattrs::authorize_xattr_change;
 
 type CallResult<T> = Result<T, Failure<Interrupt>>;
+
+/// What a transaction asks the leader of another shard for, beside rows.
+#[derive(Serialize, Deserialize)]
+enum ComputedQuery {
+    Excerpt(ExcerptRequest),
+    Commit(CommitQuery),
+}
+
+pub(crate) fn serve_computed_query(
+    state: &NodeState,
+    store: &Store,
+    request: &[u8],
+    pending: &mut PendingValues,
+) -> Bytes {
+    match decode_stored(request) {
+        ComputedQuery::Excerpt(request) => serve_excerpt(state, store, request, pending),
+        ComputedQuery::Commit(query) => encode(&state.answer_commit_query(query)),
+    }
+}
 
 /// One run of one call.
 struct Mutation<'a, 'b> {
@@ -86,7 +111,7 @@ impl NamespaceService {
         let has_only_local_headers = Cell::new(false);
         let run = |mutation: &mut Mutation| {
             let reply = mutation.run_call(call)?;
-            mutation.name_writer(writer, &reply);
+            mutation.name_author(writer, call, &reply);
             has_only_local_headers.set(mutation.headers.iter().all(|header| header.shard == shard));
             Ok(reply)
         };
@@ -170,7 +195,9 @@ impl Mutation<'_, '_> {
         let is_deletion =
             matches!(call, Call::Unlink { .. } | Call::UnlinkUnchanged { .. } | Call::RemoveDirectory { .. });
         // A release of locks must succeed, and readers need locks too.
-        let is_exempt = is_deletion || matches!(call, Call::SetLocks(_));
+        let is_return =
+            matches!(call, Call::CommitFiles(commits) if commits.files.iter().all(|file| file.version.is_none()));
+        let is_exempt = is_deletion || is_return || matches!(call, Call::SetLocks(_));
         if !is_exempt && self.service.store.shards.is_out_of_space(self.shard) {
             return Err(Error::MetadataDiskFull.into());
         }
@@ -192,8 +219,11 @@ impl Mutation<'_, '_> {
             Call::Link { inode, parent, name } => self.link_file(*inode, locate(parent, name)).map(Reply::Attributes),
             Call::Rename(rename) => self.rename_entry(rename).map(Reply::Removed),
             Call::Commit(commit) => self.commit_content(commit).map(Reply::Commit),
-            Call::Revive(revive) => Ok(self.revive_file(revive)?.map_or(Reply::Done, Reply::Commit)),
+            Call::Revive(revive) => {
+                Ok(self.revive_file(&revive.commit, revive.purged.as_ref())?.map_or(Reply::Done, Reply::Commit))
+            }
             Call::CommitGroup(commits) => self.commit_group(commits).map(Reply::CommitGroup),
+            Call::CommitFiles(commits) => self.commit_files(commits).map(Reply::Commits),
             Call::SetLocks(request) => self.set_locks(request).map(Reply::Locks),
             Call::SetAttributes { inode, changes, version } => {
                 let (user, now) = (self.user, self.now);
@@ -209,17 +239,27 @@ impl Mutation<'_, '_> {
     }
 
     /// Exempts the keys of `writer` from recalls, and grants it those of the inode that the call has created.
-    fn name_writer(&mut self, writer: Option<&LeaseWriter>, reply: &Reply) {
-        let Some(writer) = writer else { return };
-        let mut writer = Box::new(writer.clone());
-        match (reply, *self.new_inode) {
-            (Reply::File(_), Some(file)) => writer.keys.push(get_inode_key(file).lease),
-            (Reply::Attributes(_), Some(new)) => {
+    fn name_author(&mut self, writer: Option<&LeaseWriter>, call: &Call, reply: &Reply) {
+        let mut lease_writer = writer.cloned();
+        match (&mut lease_writer, reply, *self.new_inode) {
+            (Some(writer), Reply::File(_), Some(file)) => writer.keys.push(get_inode_key(file).lease),
+            (Some(writer), Reply::Attributes(_), Some(new)) => {
                 writer.keys.extend([get_inode_key(new).lease, get_access_key(new).lease])
             }
             _ => {}
         }
-        self.transaction.lease_writer = Some(writer);
+        let keeps_content = matches!(
+            call,
+            Call::SetAttributes { .. }
+                | Call::SetXattr { .. }
+                | Call::RemoveXattr { .. }
+                | Call::Link { .. }
+                | Call::Rename(_)
+                | Call::Unlink { .. }
+                | Call::UnlinkUnchanged { .. }
+        );
+        let id = self.user.holder.map(|holder| holder.0);
+        self.transaction.author = Some(Box::new(Author { lease_writer, id, may_change_content: !keeps_content }));
     }
 
     fn change_xattr(&mut self, inode: Inode, change: (&Bytes, Option<&Bytes>, XattrMode)) -> CallResult<Reply> {

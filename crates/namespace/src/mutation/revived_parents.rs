@@ -3,12 +3,11 @@
 //! That takes a transaction of the topology leader. It follows the commit, which therefore locks no directory.
 
 use std::collections::BTreeMap;
-use std::slice;
 use std::time::Duration;
 
 use futures_util::future::join_all;
 use pandofs_crdt::Location;
-use pandofs_protocol::{CommitOutcome, GroupOutcome, Inode, Reply};
+use pandofs_protocol::{CommitOutcome, CommitResult, GroupOutcome, Inode, Reply};
 use pandofs_store::StoreError;
 use pandofs_transport::ShardId;
 
@@ -23,8 +22,9 @@ impl NamespaceService {
     /// Precedes the `reply` of the leader of `shard`.
     pub async fn keep_written_directories(&self, shard: ShardId, reply: &Reply) {
         let files = match reply {
-            Reply::Commit(CommitOutcome::Committed(attributes)) => slice::from_ref(attributes),
-            Reply::CommitGroup(GroupOutcome::Committed(files)) => files,
+            Reply::Commit(CommitOutcome::Committed(attributes)) => vec![*attributes],
+            Reply::CommitGroup(GroupOutcome::Committed(files)) => files.clone(),
+            Reply::Commits(CommitResult::Committed(files)) => files.iter().flatten().copied().collect(),
             _ => return,
         };
         let mut locations = BTreeMap::new();

@@ -15,7 +15,9 @@ mod union_conflicts;
 
 pub(crate) use listing::Listings;
 use pandofs_protocol::cache::{LeasedValue, get_inode_key};
-use pandofs_protocol::{Call, DirectoryPage, ListDirectory, NameHash, Reply, Response, is_directory_inode};
+use pandofs_protocol::{
+    Call, DirectoryPage, Error, Inode, ListDirectory, NameHash, Reply, Response, is_directory_inode,
+};
 use pandofs_store::{ReadView, SessionId, StoreError};
 use pandofs_transport::ShardId;
 pub(crate) use partitions::PartitionReads;
@@ -52,7 +54,7 @@ impl NamespaceService {
             }
             Call::TestLock { inode, holder, lock, opened_at, base } => {
                 let handle = Handle { site: self.store.site, inode: *inode, opened_at: *opened_at, base: *base };
-                Box::pin(self.test_lock(shard, handle, *holder, *lock)).await
+                Box::pin(self.test_lock(shard, user.holder, handle, *holder, *lock)).await
             }
             Call::RenewHandles(renewal) => {
                 Box::pin(self.renew_handles(renewal)).await?;
@@ -61,6 +63,17 @@ impl NamespaceService {
             Call::RenewLocks { inode, holder } => Box::pin(self.renew_locks(shard, *inode, *holder)).await,
             Call::ClaimMapping(claim) => Box::pin(self.serve_claim(shard, user, *claim)).await.map(Reply::Claim),
             Call::WatchClaims(watch) => Box::pin(self.watch_claims(*watch)).await.map(Reply::ClaimRequests),
+            Call::Acquire(request) => Box::pin(self.serve_acquisition(shard, user, request, None))
+                .await
+                .map(|(outcome, _)| Reply::Acquisition(outcome)),
+            Call::PollFiles(poll) => {
+                Ok(Reply::Recalls(Box::pin(self.serve_file_poll(user.get_holder()?, poll)).await?))
+            }
+            Call::WaitForLock(wait) => {
+                Ok(Reply::ConflictingLock(Box::pin(self.serve_lock_wait(shard, user.get_holder()?, *wait)).await?))
+            }
+            Call::ListBlockingHolders { .. } if !user.is_root() => Err(Error::NotPermitted.into()),
+            Call::ListBlockingHolders { .. } => Ok(Reply::BlockingHolders(self.list_blocking_holders(shard)?)),
             Call::PollLease { poll, .. } => {
                 let renewal = Box::pin(self.store.reads.poll_lease(shard, *poll)).await?;
                 Ok(Reply::Lease { renewal, is_root_trusted: user.is_root_trusted })
@@ -100,6 +113,12 @@ impl NamespaceService {
             Call::GetAttributes { inode, combine_partitions: true } if self.state.is_split(shard, inode) => {
                 return self.serve_query(shard, user, call).await;
             }
+            Call::Acquire(ref request) => {
+                match Box::pin(self.serve_acquisition(shard, user, request, Some(session))).await {
+                    Ok((outcome, values)) => (Response::Reply(Reply::Acquisition(outcome)), values),
+                    Err(failure) => return create_response(Err(failure)),
+                }
+            }
             Call::ListDirectory(_) => return self.serve_query(shard, user, call).await,
             _ => {
                 let body = |view: &mut ReadView| {
@@ -126,6 +145,16 @@ impl NamespaceService {
             Response::Error(error) => Response::Leased(Err(error), values),
             response => response,
         })
+    }
+
+    /// The lease on the current state of the file `inode`, if it can be had without waiting.
+    pub fn lease_file(&self, shard: ShardId, user: &User, inode: Inode, session: SessionId) -> Vec<LeasedValue> {
+        let values = self.store.reads.read_under_lease(shard, session, |view| {
+            let reader = PointReader { view, state: &self.state, shard };
+            LeaseReader { reader, session, user, values: Vec::new() }
+                .lease_values(&Call::GetAttributes { inode, combine_partitions: false })
+        });
+        values.unwrap_or_default()
     }
 
     /// The leases for the response to the mutation `call`, which has changed headers only on `shard`.

@@ -7,8 +7,8 @@ use std::collections::BTreeMap;
 use pandofs_crdt::Link;
 use pandofs_protocol::cache::LeasedValue;
 use pandofs_protocol::{
-    AccessMask, Call, Commit, CommitOutcome, Error, FileKind, HandleAccess, Inode, InodeToken, LockOutcome, Reply,
-    Request, Response, is_directory_inode,
+    AccessMask, Acquisition, Call, Commit, CommitOutcome, CommitResult, Error, FileKind, HandleAccess, Inode,
+    InodeToken, LockOutcome, Reply, Request, Response, is_directory_inode,
 };
 use pandofs_runtime::codec::encode;
 use pandofs_store::{StoreError, Write, WriteBatch};
@@ -48,6 +48,8 @@ fn get_opened_access(user: &User, call: &Call, reply: &Reply) -> HandleAccess {
         (Call::Create(create), _) => create.open_existing.unwrap_or_default().into(),
         (Call::CheckAccess { mask: AccessMask::READ, .. }, _) => HandleAccess::Read,
         (Call::LocateFile { inode, .. } | Call::Commit(Commit { inode, .. }), _) => user.get_handle_access(*inode),
+        (Call::Acquire(request), _) => request.mask.into(),
+        (Call::CommitFiles(commits), _) => user.get_handle_access(commits.files[0].file.inode),
         (Call::Revive(revive), _) => user.get_handle_access(revive.commit.inode),
         _ => HandleAccess::None,
     }
@@ -85,6 +87,8 @@ pub(crate) fn attach_tokens(secret: &TokenSecret, user: &User, call: &Call, resp
         (_, Reply::Entry(entry)) => Some(entry.inode),
         (_, Reply::Locks(LockOutcome::Granted { inode, .. })) => Some(*inode),
         (_, Reply::File(file)) => Some(file.attributes.inode),
+        (_, Reply::Acquisition(Acquisition::Granted(grant))) => Some(grant.visible.as_ref()?.attributes.inode),
+        (_, Reply::Commits(CommitResult::Committed(files))) => Some(files.first()?.as_ref()?.inode),
         (_, Reply::Location(location) | Reply::Commit(CommitOutcome::Deleted(location))) => Some(location.inode),
         (
             _,

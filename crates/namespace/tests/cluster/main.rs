@@ -7,6 +7,7 @@ mod calls;
 mod collection;
 mod conflict_copies;
 mod deep_trees;
+mod delegations;
 mod directory_times;
 mod exposure;
 mod exposure_histories;

@@ -10,8 +10,8 @@ use pandofs_chunks::Manifest;
 use pandofs_protocol::cache::{CacheRequest, LeasedValue};
 use pandofs_protocol::{
     AccessMask, AttributeChanges, Attributes, Call, Commit, CommitOutcome, Conflict, Create, Credentials,
-    DirectoryEntry, DirectoryPage, Error, Inode, ListDirectory, NameHash, NewContent, NewFile, OpenFile, Redirect,
-    Rename, Reply, Request, RequestId, Response, ShardMap, Statistics, VersionId,
+    DirectoryEntry, DirectoryPage, Error, HolderId, Inode, ListDirectory, NameHash, NewContent, NewFile, OpenFile,
+    Redirect, Rename, Reply, Request, RequestId, Response, ShardMap, Statistics, VersionId,
 };
 use pandofs_server::SimulatedCluster;
 use pandofs_store::LeasePoll;
@@ -29,6 +29,7 @@ macro_rules! call_for {
 
 pub struct Session {
     pub credentials: Credentials,
+    pub holder: Option<HolderId>,
     router: Rc<ShardRouter>,
     site: SiteId,
     client: u64,
@@ -77,7 +78,15 @@ impl Session {
         let (site, credentials) = (SiteId(site_index), Credentials::new(uid, uid, Vec::new()));
         let router = cluster.create_client_router(site, is_root_trusted);
         let client = router.runtime.generate_random();
-        Self { credentials, router, site, client, sequence: Cell::new(0), split_directories: RefCell::default() }
+        Self {
+            credentials,
+            holder: None,
+            router,
+            site,
+            client,
+            sequence: Cell::new(0),
+            split_directories: RefCell::default(),
+        }
     }
 
     pub fn get_shard(&self, call: &Call) -> ShardId {
@@ -93,7 +102,7 @@ impl Session {
             shard: self.get_shard(&call),
             started_at: self.router.clock.generate_timestamp(),
         };
-        Request::new(self.credentials.clone(), Some(id), call)
+        Request { holder: self.holder, ..Request::new(self.credentials.clone(), Some(id), call) }
     }
 
     /// Requests the tokens that a squashed session needs.

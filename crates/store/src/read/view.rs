@@ -37,6 +37,14 @@ impl<'a> ReadView<'a> {
         self.check_holders(lock, LockMode::Exclusive)
     }
 
+    /// Like [`Self::check_lock`], but also for a transaction that is [announced](crate::Application::announce_change) or
+    /// proposed. So each change that the read misses is announced after it.
+    pub fn wait_for_changes(&mut self, lock: LockId) -> Result<(), Interrupt> {
+        let holders = self.leader.list_changing_holders(lock);
+        self.blockers.extend(&holders);
+        if holders.is_empty() { Ok(()) } else { Err(Interrupt(())) }
+    }
+
     /// Makes later reads include the deltas that were acknowledged under a shared `lock` before this read began.
     pub fn wait_for_deltas(&mut self, lock: LockId) -> Result<(), Interrupt> {
         if self.awaited_deltas.contains(&lock) {

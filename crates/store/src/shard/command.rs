@@ -11,7 +11,7 @@ use smallvec::SmallVec;
 use crate::replication::import::ImportRequest;
 use crate::shard::receipts::ReceiptSecret;
 use crate::shard::rollback::CommitRecord;
-use crate::{LeaseWriter, VersionVector, WriteBatch};
+use crate::{Author, VersionVector, WriteBatch};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub(crate) struct TransactionId {
@@ -29,7 +29,7 @@ pub(crate) struct Effects {
     /// How far the timestamp was ahead of the wall clock, which makes the items look younger than they are.
     pub clock_lead: u64,
     /// Only for the participant, which removes it before it logs the effects.
-    pub lease_writer: Option<Box<LeaseWriter>>,
+    pub author: Option<Box<Author>>,
 }
 
 /// A transaction that spans shards. It is committed exactly if it is prepared on all of `shards`.

@@ -15,7 +15,7 @@ use crate::replication::log::Item;
 use crate::shard::command::TransactionId;
 use crate::shard::leader::Leader;
 use crate::transaction::table::Token;
-use crate::{Application, Attachment, LeaseWriter, LockId, LockMode, PendingValues, Write, WriteBatch};
+use crate::{Application, Attachment, Author, LockId, LockMode, PendingValues, Write, WriteBatch};
 
 /// A key and its value.
 pub type Row = (Bytes, Bytes);
@@ -99,8 +99,8 @@ pub struct Transaction<'a> {
     pub(crate) is_discarded: bool,
     /// Set after the transaction has queued, so that it cannot starve.
     pub(crate) may_exceed_windows: bool,
-    /// The client that requested the transaction, if it caches rows.
-    pub lease_writer: Option<Box<LeaseWriter>>,
+    /// The client that requested the transaction.
+    pub author: Option<Box<Author>>,
 }
 
 impl Transaction<'_> {

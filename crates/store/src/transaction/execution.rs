@@ -135,7 +135,7 @@ impl TransactionManager {
             needs_counters: false,
             is_discarded: false,
             may_exceed_windows: false,
-            lease_writer: None,
+            author: None,
         }
     }
 }
@@ -258,11 +258,7 @@ impl Transaction<'_> {
     async fn commit(&mut self) -> Result<(), StoreError> {
         let clock_lead = self.timestamp.saturating_sub(self.coordinator.runtime.get_wall_time());
         let take_effects = |Branch { shard, token, writes, items, .. }| {
-            Some((
-                shard,
-                token?,
-                Effects { writes, items: items.into(), clock_lead, lease_writer: self.lease_writer.clone() },
-            ))
+            Some((shard, token?, Effects { writes, items: items.into(), clock_lead, author: self.author.clone() }))
         };
         let branches: Vec<_> = self.branches.drain(..).filter_map(take_effects).collect();
         let shard_count = branches.len();

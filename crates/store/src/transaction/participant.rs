@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use futures_util::future::{OptionFuture, join};
 use pandofs_runtime::{count, probe};
 use pandofs_transport::{Service, ShardId};
 use serde::{Deserialize, Serialize};
@@ -108,7 +109,9 @@ impl TransactionManager {
             ParticipantRequest::Acquire { id, token, coordinator, accesses, wait } => {
                 acquire(leader, self.shards.get_application(), id, token, coordinator, accesses, wait).await
             }
-            ParticipantRequest::Prepare { proposal, token, effects } => prepare(leader, proposal, token, effects).await,
+            ParticipantRequest::Prepare { proposal, token, effects } => {
+                prepare(leader, self.shards.get_application(), proposal, token, effects).await
+            }
             ParticipantRequest::GetOutcome { id, timestamp } => self.get_outcome(leader, id, timestamp).await,
             ParticipantRequest::Release { id } => {
                 leader.transactions.borrow_mut().abandon(id);
@@ -195,17 +198,19 @@ async fn acquire(
 
 async fn prepare(
     leader: &Leader,
+    application: &dyn Application,
     proposal: Proposal,
     token: Token,
     mut effects: Effects,
 ) -> Result<ParticipantReply, StoreError> {
     let (id, timestamp) = (proposal.id, proposal.timestamp);
     leader.join(id, Some(token))?;
-    if leader.has_leases() {
-        Box::pin(leader.recall_leases(id, &effects)).await;
+    let announcement = leader.announce_change(id, &effects, application);
+    if leader.has_leases() || announcement.is_some() {
+        Box::pin(join(leader.recall_leases(id, &effects), OptionFuture::from(announcement))).await;
         leader.join(id, Some(token))?;
     }
-    effects.lease_writer = None;
+    effects.author = None;
     let (applied, reply) = {
         let transactions = &mut *leader.transactions.borrow_mut();
         let participant = transactions.participants.get_mut(&id).expect("the transaction has joined");

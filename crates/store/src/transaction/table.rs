@@ -35,6 +35,8 @@ pub(crate) struct Participant {
     pub locks: LockList,
     /// Set when it starts to recall leases. From then on, its locks prevent new ones.
     pub is_recalling: bool,
+    /// Set when the application has been told of its changes.
+    pub is_announced: bool,
     pub last_activity: Duration,
     pub coordinator: Option<Coordinator>,
     pub job: Option<Box<JobState>>,
@@ -95,6 +97,7 @@ impl TransactionTable {
                 hold,
                 locks,
                 is_recalling: false,
+                is_announced: false,
                 last_activity: now,
                 coordinator: None,
                 job: None,

@@ -20,9 +20,10 @@ use std::cell::{Cell, RefCell};
 use std::rc::Rc;
 use std::time::Duration;
 
-use pandofs_runtime::probe;
+use pandofs_runtime::{LocalBoxFuture, probe};
 use pandofs_transport::ShardId;
 use pandofs_types::{LEASE_TIME, LeaseExtension, LeaseKey, LeasePoll, LeaseRenewal, LeaseWriter, POLL_TIME, SessionId};
+use serde::{Deserialize, Serialize};
 
 pub use self::table::GrantPolicy;
 use self::table::{LeaseEnd, LeaseTable, Recall, Session};
@@ -30,7 +31,7 @@ use crate::read::Reads;
 use crate::shard::command::{Command, Effects, TransactionId};
 use crate::shard::leader::Leader;
 use crate::transaction::table::Phase;
-use crate::{FIRST_RESERVED_TAG, StoreError, Write};
+use crate::{Application, FIRST_RESERVED_TAG, LockId, LockMode, StoreError, Write};
 
 const LEASE_NANOSECONDS: u64 = LEASE_TIME.as_nanos() as u64;
 const SWEEP_INTERVAL: Duration = Duration::from_secs(1);
@@ -38,6 +39,24 @@ const SWEEP_INTERVAL: Duration = Duration::from_secs(1);
 const UNLEASED_TIME: Duration = Duration::from_secs(5);
 /// Holders renew their leases at this many instants of each [`POLL_TIME`].
 const RENEWAL_PHASE_COUNT: u64 = 16;
+
+/// The client that has requested a transaction.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Author {
+    /// Set if it caches rows.
+    pub lease_writer: Option<LeaseWriter>,
+    /// This field and the next are passed to [`Application::announce_change`].
+    pub id: Option<u64>,
+    pub may_change_content: bool,
+}
+
+/// A transaction that is about to be proposed.
+pub struct PendingChange<'a> {
+    pub author: Option<u64>,
+    /// Set for each job.
+    pub may_change_content: bool,
+    pub locks: &'a mut dyn Iterator<Item = LockId>,
+}
 
 /// The leases of one leader.
 pub(crate) struct Leases {
@@ -66,6 +85,42 @@ impl Leader {
         self.leases.table.borrow().has_session(session)
     }
 
+    /// The unapplied transactions that hold `lock` exclusively, and are announced or proposed.
+    pub fn list_changing_holders(&self, lock: LockId) -> Vec<TransactionId> {
+        let transactions = self.transactions.borrow();
+        let holders = transactions.locks.get_holders(lock).filter(|&(mode, _)| mode == LockMode::Exclusive);
+        let is_changing = |id: &TransactionId| {
+            transactions.participants.get(id).is_some_and(|holder| match holder.phase {
+                Phase::Joined => holder.is_announced,
+                phase => phase != Phase::Resolving,
+            })
+        };
+        holders.into_iter().flat_map(|(_, ids)| ids).copied().filter(is_changing).collect()
+    }
+
+    /// Call when the joined transaction `id` has all its locks. It must not be proposed before the result has completed.
+    pub fn announce_change(
+        &self,
+        id: TransactionId,
+        effects: &Effects,
+        application: &dyn Application,
+    ) -> Option<LocalBoxFuture<'static, ()>> {
+        let mut transactions = self.transactions.borrow_mut();
+        let (participant, author) = (transactions.participants.get_mut(&id)?, effects.author.as_deref());
+        if participant.job.is_none() && !effects.writes.iter().any(is_cacheable) {
+            return None;
+        }
+        participant.is_announced = true;
+        application.announce_change(
+            self.shard,
+            PendingChange {
+                author: author.and_then(|author| author.id),
+                may_change_content: participant.job.is_some() || author.is_some_and(|author| author.may_change_content),
+                locks: &mut participant.locks.iterate().map(|(lock, _)| lock),
+            },
+        )
+    }
+
     /// Whether a transaction that holds the lock of `key` would no longer recall it.
     pub fn is_changing(&self, key: LeaseKey) -> bool {
         let transactions = self.transactions.borrow();
@@ -85,15 +140,14 @@ impl Leader {
         let awaited_recalls = {
             let mut transactions = self.transactions.borrow_mut();
             let Some(participant) = transactions.participants.get_mut(&id) else { return };
-            let is_cacheable =
-                |write: Write<&[u8]>| write.get_key().first().is_some_and(|&tag| tag < FIRST_RESERVED_TAG);
             if participant.job.is_none() && !effects.writes.iter().any(is_cacheable) {
                 return;
             }
             participant.is_recalling = true;
-            let locks = participant.locks.iterate();
+            let (locks, writer) =
+                (participant.locks.iterate(), effects.author.as_ref().and_then(|each| each.lease_writer.as_ref()));
             let now = self.runtime.get_monotonic_time();
-            let mut recalls = self.leases.table.borrow_mut().recall_keys(locks, effects.lease_writer.as_deref(), now);
+            let mut recalls = self.leases.table.borrow_mut().recall_keys(locks, writer, now);
             // The table has forgotten these recalls, so the clock must pass them before another writer runs.
             for (_, recall) in recalls.extract_if(.., |(_, recall)| recall.lease_end.time <= now) {
                 self.clock.observe_timestamp(recall.lease_end.timestamp);
@@ -204,6 +258,10 @@ impl Reads {
     fn get_lease_ceiling(&self, leader: &Leader) -> u64 {
         self.shards.get_replica(leader.shard).borrow().state.lease_ceiling
     }
+}
+
+fn is_cacheable(write: Write<&[u8]>) -> bool {
+    write.get_key().first().is_some_and(|&tag| tag < FIRST_RESERVED_TAG)
 }
 
 /// All shards renew the leases of `holder` at the same wall time, so that they share messages and wake-ups.

@@ -1,0 +1,327 @@
+//! What the leader of one shard knows in one term about holders, waiters and watchers, as a pure state machine.
+//!
+//! A call that must wait gets a [`Wait`], and presents its event again afterwards. So each decision follows from the current
+//! state, and a lost or repeated call needs no rule of its own. The machine learns of delegations only from applied rows.
+
+mod file;
+mod sessions;
+#[cfg(test)]
+mod tests;
+mod watches;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use pandofs_protocol::timing::LeaderTimeouts;
+use pandofs_protocol::{BlockingHolder, BufferId, Epoch, HolderId, Inode, Recall, Sequence};
+use pandofs_store::LockId;
+
+use self::file::FileState;
+use self::sessions::Sessions;
+use self::watches::Watches;
+use super::{Candidate, CommitFacts, DelegationRow, RowChange};
+
+/// What a call can wait for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Signal {
+    /// The holder has a new recall.
+    Poll(HolderId),
+    /// The holder has served a recall.
+    Served(HolderId),
+    /// The call with this ticket may be able to proceed.
+    Waiter(HolderId, u64),
+    /// The delegation or the readers of the file have changed.
+    File(Inode),
+    /// The locks of the file or their queue have changed.
+    Locks(Inode),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) struct Wait {
+    pub signal: Signal,
+    pub deadline: Duration,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub(super) struct WatchRequest {
+    pub inode: Inode,
+    pub holder: HolderId,
+    pub buffer: BufferId,
+    pub ticket: u64,
+    pub has_pages: bool,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub(super) struct ReadRequest {
+    pub inode: Inode,
+    pub holder: Option<HolderId>,
+    /// Identifies the call. Only a later recall covers the stores from before it.
+    pub arrival: Sequence,
+    pub needs_pages: bool,
+}
+
+#[derive(Clone, Debug)]
+pub(super) enum Event {
+    /// Any request of the holder has arrived.
+    Heard(HolderId),
+    /// A poll has arrived, with the description of its holder.
+    Polled(HolderId, String),
+    /// A poll asks for the recalls after `received`.
+    TakeRecalls {
+        holder: HolderId,
+        received: Sequence,
+    },
+    Served(HolderId, Sequence),
+    /// A grant starts or renews a watch.
+    Watch(WatchRequest),
+    /// A report does, so the watcher can have missed changes.
+    LateWatch {
+        request: WatchRequest,
+        is_outdated: bool,
+    },
+    Unwatch {
+        holder: HolderId,
+        buffer: BufferId,
+        ticket: u64,
+    },
+    Cancel {
+        inode: Inode,
+        holder: HolderId,
+        ticket: u64,
+    },
+    Acquire {
+        inode: Inode,
+        candidate: Candidate,
+        epoch: Option<Epoch>,
+        may_queue: bool,
+    },
+    Read(ReadRequest),
+    /// Must follow a read that has had to wait.
+    ReadEnded(ReadRequest),
+    /// A response gives the content of the file to the holder.
+    ContentSent(Inode, Option<HolderId>),
+    /// A call needs the stored locks of the file to be complete.
+    NeedLocks {
+        inode: Inode,
+        holder: Option<HolderId>,
+        is_waiter: bool,
+    },
+    /// A transaction is about to change the file that `lock` protects.
+    Changing {
+        lock: LockId,
+        author: Option<HolderId>,
+        changes_content: bool,
+    },
+    RowApplied(Inode, Option<DelegationRow>),
+    /// Must follow each [`Decision::ChangeRows`], for each file.
+    RowChangeEnded(Inode),
+    /// Periodic.
+    Sweep,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub(super) enum Decision {
+    Proceed,
+    Wait(Wait),
+    /// Run these transactions, and present the event again.
+    ChangeRows(Vec<RowChange>),
+    Grant(DelegationRow),
+    /// The call is cancelled or may not queue.
+    Busy,
+    Fenced,
+    Deliver(Vec<Recall>),
+}
+
+#[derive(Debug)]
+pub(super) struct Actions {
+    pub decision: Decision,
+    pub signals: Vec<Signal>,
+}
+
+/// What the parts of the machine share during one event.
+struct Context<'a> {
+    now: Duration,
+    timeouts: &'a LeaderTimeouts,
+    signals: Vec<Signal>,
+}
+
+pub(super) struct Machine {
+    timeouts: LeaderTimeouts,
+    sessions: Sessions,
+    watches: Watches,
+    files: BTreeMap<Inode, FileState>,
+}
+
+impl Machine {
+    /// `rows` are those of earlier terms. The time starts at zero.
+    pub fn new(term: u64, timeouts: LeaderTimeouts, rows: impl Iterator<Item = (Inode, DelegationRow)>) -> Self {
+        let (mut sessions, mut files) = (Sessions::new(term), BTreeMap::new());
+        for (inode, row) in rows {
+            sessions.open_session(row.holder, Duration::ZERO);
+            files.insert(inode, FileState::inherit_row(inode, row));
+        }
+        Self { timeouts, sessions, watches: Watches::default(), files }
+    }
+
+    pub fn handle_event(&mut self, event: Event, now: Duration) -> Actions {
+        let timeouts = self.timeouts;
+        let mut context = Context { now, timeouts: &timeouts, signals: Vec::new() };
+        let decision = self.decide_event(event, &mut context);
+        Actions { decision, signals: context.signals }
+    }
+
+    fn decide_event(&mut self, event: Event, context: &mut Context) -> Decision {
+        match event {
+            Event::Heard(holder) => self.sessions.record_message(holder, context.now),
+            Event::Polled(holder, description) => self.sessions.record_poll(holder, description, context.now),
+            Event::TakeRecalls { holder, received } => return self.sessions.take_recalls(holder, received, context),
+            Event::Served(holder, sequence) => {
+                if let Some(recall) = self.sessions.remove_recall(holder, sequence, context) {
+                    self.update_file(recall.inode, |file, _| file.record_served(sequence, context));
+                }
+            }
+            Event::Watch(request) => self.watches.insert_watch(request, &mut self.sessions, context),
+            Event::LateWatch { request, is_outdated } => {
+                self.watches.insert_watch(request, &mut self.sessions, context);
+                if is_outdated || self.is_mapped_by_other(request.inode, Some(request.holder)) {
+                    self.watches.recall_late_watch(request, is_outdated, &mut self.sessions, context);
+                }
+            }
+            Event::Unwatch { holder, buffer, ticket } => self.watches.remove_watch(holder, buffer, ticket),
+            Event::Cancel { inode, holder, ticket } => {
+                self.sessions.cancel_ticket(holder, ticket, context.now);
+                self.update_file(inode, |file, _| file.cancel_waiter(holder, ticket, context));
+                context.signals.extend([Signal::Waiter(holder, ticket), Signal::Locks(inode)]);
+            }
+            Event::Acquire { candidate, .. } if self.is_cancelled(candidate.holder, candidate.ticket) => {
+                return Decision::Busy;
+            }
+            Event::Acquire { inode, candidate, epoch, may_queue } => {
+                let decision = self.update_file(inode, |file, sessions| {
+                    file.acquire_delegation(candidate, epoch, may_queue, sessions, context)
+                });
+                if candidate.may_map && matches!(decision, Decision::Grant(_)) {
+                    self.watches.recall_pages(inode, Some(candidate.holder), &mut self.sessions, context);
+                }
+                return decision;
+            }
+            Event::Read(request) => {
+                return self.update_file(request.inode, |file, sessions| file.admit_reader(request, sessions, context));
+            }
+            Event::ReadEnded(request) => self.update_file(request.inode, |file, _| file.end_read(request, context)),
+            Event::ContentSent(inode, holder) => {
+                self.files.get_mut(&inode).into_iter().for_each(|file| file.record_reader(holder));
+            }
+            Event::NeedLocks { inode, holder, is_waiter } => {
+                return self
+                    .update_file(inode, |file, sessions| file.recall_locks(holder, is_waiter, sessions, context));
+            }
+            Event::Changing { lock, author, changes_content } => {
+                for inode in self.watches.list_inodes(lock) {
+                    if changes_content {
+                        self.watches.recall_pages(inode, author, &mut self.sessions, context);
+                    }
+                    let file = self.files.get(&inode);
+                    let is_exempt = |holder| Some(holder) == author || file.is_some_and(|file| file.has_waiter(holder));
+                    self.watches.refresh_watchers(inode, is_exempt, &mut self.sessions, context);
+                    if let Some(file) = self.files.get_mut(&inode).filter(|_| changes_content) {
+                        file.record_commit(author);
+                    }
+                }
+            }
+            Event::RowApplied(inode, row) => {
+                let is_new_epoch = self.get_row(inode).map(|row| row.epoch) != row.map(|row| row.epoch);
+                if let Some(DelegationRow { holder, buffer, .. }) = row.filter(|_| is_new_epoch) {
+                    let request = WatchRequest { inode, holder, buffer, ticket: 0, has_pages: true };
+                    self.watches.insert_watch(request, &mut self.sessions, context);
+                }
+                self.update_file(inode, |file, sessions| file.apply_row(row, sessions, context));
+            }
+            Event::RowChangeEnded(inode) => self.update_file(inode, |file, _| file.end_row_change(context)),
+            Event::Sweep => return Decision::ChangeRows(self.sweep_state(context)),
+        }
+        Decision::Proceed
+    }
+
+    fn update_file<T>(&mut self, inode: Inode, update: impl FnOnce(&mut FileState, &mut Sessions) -> T) -> T {
+        let file = self.files.entry(inode).or_insert_with(|| FileState::new(inode));
+        let output = update(file, &mut self.sessions);
+        if file.is_unused() {
+            self.files.remove(&inode);
+        }
+        output
+    }
+
+    fn sweep_state(&mut self, context: &mut Context) -> Vec<RowChange> {
+        let holders = BTreeSet::from_iter(self.files.values().filter_map(|file| Some(file.get_row()?.holder)));
+        for holder in self.sessions.expire_sessions(&holders, context) {
+            self.watches.remove_holder(holder);
+        }
+        let mut changes = Vec::new();
+        self.files.retain(|_, file| {
+            let is_watched = file.get_row().is_some_and(|row| self.watches.has_watch(row.holder, row.buffer));
+            changes.extend(file.sweep_state(is_watched, &mut self.sessions, context));
+            !file.is_unused()
+        });
+        changes
+    }
+
+    /// It exceeds that of each earlier recall, and is below that of each later one.
+    pub fn allocate_sequence(&mut self) -> Sequence {
+        self.sessions.allocate_sequence()
+    }
+
+    pub fn get_session(&self, holder: HolderId) -> Sequence {
+        self.sessions.get_id(holder)
+    }
+
+    pub fn get_row(&self, inode: Inode) -> Option<DelegationRow> {
+        self.files.get(&inode)?.get_row()
+    }
+
+    pub fn is_cancelled(&self, holder: HolderId, ticket: u64) -> bool {
+        self.sessions.is_cancelled(holder, ticket)
+    }
+
+    pub fn is_mapped_by_other(&self, inode: Inode, holder: Option<HolderId>) -> bool {
+        self.files.get(&inode).is_some_and(|file| file.is_mapped_by_other(holder))
+    }
+
+    pub fn has_watches(&self) -> bool {
+        !self.watches.is_empty()
+    }
+
+    pub fn list_watched_inodes(&self, lock: LockId) -> Vec<Inode> {
+        self.watches.list_inodes(lock)
+    }
+
+    /// For a watcher of `inode`, other than `author`, that is still expected to drop its pages.
+    pub fn find_page_wait(&self, inode: Inode, author: Option<HolderId>, now: Duration) -> Option<Wait> {
+        self.find_watcher_wait(self.watches.list_page_recalls(inode), author, now)
+    }
+
+    /// The same for a refresh.
+    pub fn find_refresh_wait(&self, inode: Inode, author: Option<HolderId>, now: Duration) -> Option<Wait> {
+        self.find_watcher_wait(self.watches.list_awaited_refreshes(inode), author, now)
+    }
+
+    fn find_watcher_wait(
+        &self,
+        recalls: impl Iterator<Item = (HolderId, Sequence)>,
+        author: Option<HolderId>,
+        now: Duration,
+    ) -> Option<Wait> {
+        recalls.filter(|&(holder, _)| Some(holder) != author).find_map(|(holder, sequence)| {
+            let deadline = self.sessions.get_wait_start(holder, sequence)? + self.timeouts.watcher;
+            (now < deadline).then_some(Wait { signal: Signal::Served(holder), deadline })
+        })
+    }
+
+    pub fn get_commit_facts(&self, inode: Inode, now: Duration) -> CommitFacts {
+        self.files.get(&inode).map(|file| file.get_commit_facts(now)).unwrap_or_default()
+    }
+
+    pub fn list_blocking_holders(&self, now: Duration) -> Vec<BlockingHolder> {
+        self.files.values().filter_map(|file| file.find_blocking_holder(&self.sessions, now)).collect()
+    }
+}

@@ -1,0 +1,198 @@
+use pandofs_protocol::timing::{MAP_LEASE, WRITE_LEASE};
+use pandofs_protocol::{FileReference, RecallKind};
+
+use super::*;
+use crate::locks::get_file_lock;
+
+const FILE: Inode = Inode(7);
+const HOLDER: HolderId = HolderId(1);
+const BUFFER: BufferId = BufferId(1);
+const EPOCH: Epoch = Epoch(100);
+
+struct Fixture {
+    machine: Machine,
+    now: Duration,
+}
+
+fn create_row(may_map: bool) -> DelegationRow {
+    DelegationRow {
+        holder: HOLDER,
+        buffer: BUFFER,
+        epoch: EPOCH,
+        base: None,
+        may_map,
+        may_grant_locks: false,
+        idle_ticket: 0,
+    }
+}
+
+impl Fixture {
+    fn new(may_map: bool) -> Self {
+        let machine = Machine::new(1, LeaderTimeouts::default(), [(FILE, create_row(may_map))].into_iter());
+        Self { machine, now: Duration::ZERO }
+    }
+
+    fn send_event(&mut self, event: Event) -> Decision {
+        self.machine.handle_event(event, self.now).decision
+    }
+
+    fn acquire_level(&mut self, holder: HolderId, ticket: u64, may_map: bool) -> Decision {
+        let file = FileReference { inode: FILE, buffer: BUFFER, opened_at: 0, base: None };
+        let candidate = Candidate { holder, file, ticket, may_map, may_grant_locks: false, lock_holder: None };
+        self.send_event(Event::Acquire {
+            inode: FILE,
+            candidate,
+            epoch: (holder == HOLDER).then_some(EPOCH),
+            may_queue: true,
+        })
+    }
+
+    fn create_read(&mut self, needs_pages: bool) -> ReadRequest {
+        ReadRequest { inode: FILE, holder: Some(HolderId(9)), arrival: self.machine.allocate_sequence(), needs_pages }
+    }
+
+    fn take_recalls(&mut self, holder: HolderId) -> Vec<Recall> {
+        match self.send_event(Event::TakeRecalls { holder, received: Sequence::default() }) {
+            Decision::Deliver(recalls) => recalls,
+            _ => Vec::new(),
+        }
+    }
+
+    fn serve_recalls(&mut self, holder: HolderId) -> Vec<RecallKind> {
+        let recalls = self.take_recalls(holder);
+        recalls.iter().for_each(|recall| drop(self.send_event(Event::Served(holder, recall.sequence))));
+        recalls.iter().map(|recall| recall.kind).collect()
+    }
+
+    fn watch_file(&mut self, inode: Inode, holder: HolderId, ticket: u64) {
+        self.send_event(Event::Watch(WatchRequest {
+            inode,
+            holder,
+            buffer: BufferId(inode.0),
+            ticket,
+            has_pages: true,
+        }));
+    }
+
+    fn announce_change(&mut self, inode: Inode, changes_content: bool) {
+        self.send_event(Event::Changing { lock: get_file_lock(inode), author: Some(HOLDER), changes_content });
+    }
+}
+
+#[test]
+fn a_holder_is_evicted_only_after_a_whole_lease_of_silence() {
+    for (may_map, lease) in [(false, WRITE_LEASE), (true, MAP_LEASE)] {
+        let mut fixture = Fixture::new(may_map);
+        fixture.now = lease / 2;
+        fixture.send_event(Event::Heard(HOLDER));
+        fixture.now += lease - Duration::from_nanos(1);
+        assert!(matches!(fixture.acquire_level(HolderId(2), 1, false), Decision::Wait(_)));
+        fixture.now += Duration::from_nanos(1);
+        assert!(matches!(fixture.acquire_level(HolderId(2), 1, false), Decision::ChangeRows(_)));
+        assert!(matches!(fixture.acquire_level(HOLDER, 1, false), Decision::Wait(_)), "granted during the eviction");
+    }
+}
+
+#[test]
+fn only_a_later_acquisition_clears_an_idle_mark() {
+    for (ticket, is_evicted) in [(4, true), (6, false)] {
+        let mut fixture = Fixture::new(false);
+        fixture.send_event(Event::RowApplied(FILE, Some(DelegationRow { idle_ticket: 5, ..create_row(false) })));
+        assert!(matches!(fixture.acquire_level(HOLDER, ticket, false), Decision::Grant(_)));
+        assert!(matches!(fixture.acquire_level(HolderId(2), 1, false), Decision::Wait(_)));
+        fixture.now += LeaderTimeouts::default().idle_eviction;
+        assert_eq!(matches!(fixture.acquire_level(HolderId(2), 1, false), Decision::ChangeRows(_)), is_evicted);
+    }
+}
+
+#[test]
+fn cancelled_and_expired_waiters_lose_their_positions() {
+    let mut fixture = Fixture::new(false);
+    let get_successor =
+        |fixture: &Fixture| fixture.machine.get_commit_facts(FILE, fixture.now).successor.unwrap().holder;
+    (2..=4).for_each(|id| drop(fixture.acquire_level(HolderId(id), 1, false)));
+    assert_eq!(get_successor(&fixture), HolderId(2));
+    fixture.send_event(Event::Cancel { inode: FILE, holder: HolderId(2), ticket: 1 });
+    assert_eq!(fixture.acquire_level(HolderId(2), 1, false), Decision::Busy);
+    fixture.now += LeaderTimeouts::default().queue_poll;
+    fixture.acquire_level(HolderId(4), 1, false);
+    assert_eq!(get_successor(&fixture), HolderId(3));
+    fixture.now += LeaderTimeouts::default().queue_grace;
+    assert_eq!(get_successor(&fixture), HolderId(4));
+}
+
+#[test]
+fn a_stat_needs_a_flush_that_was_sent_after_it() {
+    let mut fixture = Fixture::new(true);
+    let first = fixture.create_read(false);
+    fixture.send_event(Event::Read(first));
+    let flush = fixture.take_recalls(HOLDER)[0];
+    let second = fixture.create_read(false);
+    fixture.send_event(Event::Served(HOLDER, flush.sequence));
+    assert_eq!(fixture.send_event(Event::Read(first)), Decision::Proceed);
+    assert!(matches!(fixture.send_event(Event::Read(second)), Decision::Wait(_)));
+    assert_eq!(fixture.serve_recalls(HOLDER), [RecallKind::Flush]);
+    assert_eq!(fixture.send_event(Event::Read(second)), Decision::Proceed);
+}
+
+#[test]
+fn readers_precede_an_upgrade_and_a_repeated_report_does_not_end_that() {
+    let mut fixture = Fixture::new(true);
+    let read = fixture.create_read(true);
+    fixture.send_event(Event::Read(read));
+    let served = Event::Served(HOLDER, fixture.take_recalls(HOLDER)[0].sequence);
+    fixture.send_event(served.clone());
+    assert!(matches!(fixture.acquire_level(HOLDER, 1, true), Decision::Wait(_)));
+    assert_eq!(fixture.send_event(Event::Read(read)), Decision::Proceed);
+    fixture.send_event(Event::ReadEnded(read));
+    assert!(matches!(fixture.acquire_level(HOLDER, 1, true), Decision::Grant(_)));
+    fixture.send_event(served);
+    assert!(fixture.machine.is_mapped_by_other(FILE, None));
+}
+
+#[test]
+fn a_stopped_watcher_delays_changes_once() {
+    let (mut fixture, watcher) = (Fixture::new(false), HolderId(2));
+    [FILE, Inode(8)].into_iter().for_each(|inode| fixture.watch_file(inode, watcher, 1));
+    fixture.announce_change(FILE, true);
+    fixture.now = fixture.machine.find_page_wait(FILE, None, fixture.now).unwrap().deadline;
+    assert_eq!(fixture.now, LeaderTimeouts::default().watcher);
+    fixture.announce_change(Inode(8), true);
+    assert_eq!(fixture.machine.find_page_wait(Inode(8), None, fixture.now), None);
+    assert_eq!(fixture.serve_recalls(watcher), [RecallKind::DropPages, RecallKind::Refresh].repeat(2));
+}
+
+#[test]
+fn a_late_report_does_not_end_a_renewed_watch() {
+    let (mut fixture, holder) = (Fixture::new(false), HolderId(2));
+    fixture.watch_file(FILE, holder, 5);
+    for (ticket, is_watched) in [(4, true), (6, false)] {
+        fixture.send_event(Event::Unwatch { holder, buffer: BufferId(FILE.0), ticket });
+        assert_eq!(fixture.machine.has_watches(), is_watched);
+    }
+}
+
+#[test]
+fn many_watchers_are_refreshed_once_a_second_and_never_awaited() {
+    let (mut fixture, mut refresh_count) = (Fixture::new(false), 0);
+    (2..7).for_each(|id| fixture.watch_file(FILE, HolderId(id), 1));
+    for step in 0..40 {
+        if step < 25 {
+            fixture.announce_change(FILE, false);
+        }
+        assert_eq!(fixture.machine.find_refresh_wait(FILE, None, fixture.now), None);
+        refresh_count += fixture.serve_recalls(HolderId(2)).len();
+        fixture.now += Duration::from_millis(100);
+    }
+    assert_eq!(refresh_count, 4);
+}
+
+#[test]
+fn an_abandoned_delegation_is_deleted_without_a_waiter() {
+    let mut fixture = Fixture::new(false);
+    fixture.now = 2 * MAP_LEASE;
+    assert_eq!(fixture.send_event(Event::Sweep), Decision::ChangeRows(Vec::new()));
+    fixture.now = LeaderTimeouts::default().abandoned_delegation;
+    let eviction = RowChange { inode: FILE, expected: Some(EPOCH), candidate: None };
+    assert_eq!(fixture.send_event(Event::Sweep), Decision::ChangeRows(vec![eviction]));
+}

@@ -1,0 +1,160 @@
+//! Which buffers have which files open, and which of them can have pages.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use pandofs_protocol::{BufferId, HolderId, Inode, RecallKind, Sequence};
+use pandofs_runtime::HashMap;
+use pandofs_store::LockId;
+
+use super::sessions::Sessions;
+use super::{Context, WatchRequest};
+use crate::locks::get_file_lock;
+
+/// A change that has more watchers to refresh waits for none.
+const MAX_AWAITED_WATCHER_COUNT: usize = 4;
+
+type Watcher = (HolderId, BufferId);
+
+#[derive(Default)]
+struct Watch {
+    ticket: u64,
+    has_pages: bool,
+    page_recall: Option<Sequence>,
+    awaited_refresh: Option<Sequence>,
+    /// The earliest time of a refresh for which no change waits.
+    next_refresh_at: Duration,
+}
+
+impl Watch {
+    fn recall_pages(&mut self, watcher: Watcher, inode: Inode, sessions: &mut Sessions, context: &mut Context) {
+        if std::mem::take(&mut self.has_pages) {
+            self.page_recall = Some(sessions.send_recall(watcher, inode, RecallKind::DropPages, context));
+        }
+    }
+}
+
+#[derive(Default)]
+pub(super) struct Watches {
+    /// A transaction knows only its locks, which are hashes of inodes.
+    files: HashMap<LockId, BTreeMap<(Inode, Watcher), Watch>>,
+    inodes: BTreeMap<Watcher, Inode>,
+}
+
+impl Watches {
+    pub fn is_empty(&self) -> bool {
+        self.inodes.is_empty()
+    }
+
+    pub fn has_watch(&self, holder: HolderId, buffer: BufferId) -> bool {
+        self.inodes.contains_key(&(holder, buffer))
+    }
+
+    pub fn list_inodes(&self, lock: LockId) -> Vec<Inode> {
+        let mut inodes = Vec::from_iter(self.files.get(&lock).into_iter().flatten().map(|(&(inode, _), _)| inode));
+        inodes.dedup();
+        inodes
+    }
+
+    fn list_watches(&self, inode: Inode) -> impl Iterator<Item = (Watcher, &Watch)> {
+        let watches = self.files.get(&get_file_lock(inode)).into_iter().flatten();
+        watches.filter(move |(key, _)| key.0 == inode).map(|(key, watch)| (key.1, watch))
+    }
+
+    fn list_watches_mut(&mut self, inode: Inode) -> impl Iterator<Item = (Watcher, &mut Watch)> {
+        let watches = self.files.get_mut(&get_file_lock(inode)).into_iter().flatten();
+        watches.filter(move |(key, _)| key.0 == inode).map(|(key, watch)| (key.1, watch))
+    }
+
+    /// It replaces the buffer's watch of another inode, unless the request is older than that. A ticket of 0 has no age.
+    pub fn insert_watch(&mut self, request: WatchRequest, sessions: &mut Sessions, context: &Context) {
+        let WatchRequest { inode, holder, buffer, ticket, has_pages } = request;
+        sessions.open_session(holder, context.now);
+        if self.inodes.get(&(holder, buffer)) != Some(&inode) {
+            self.remove_watch(holder, buffer, if ticket == 0 { u64::MAX } else { ticket });
+        }
+        if *self.inodes.entry((holder, buffer)).or_insert(inode) == inode {
+            let watch =
+                self.files.entry(get_file_lock(inode)).or_default().entry((inode, (holder, buffer))).or_default();
+            watch.ticket = watch.ticket.max(ticket);
+            watch.has_pages |= has_pages;
+        }
+    }
+
+    pub fn remove_watch(&mut self, holder: HolderId, buffer: BufferId, ticket: u64) {
+        let Some(&inode) = self.inodes.get(&(holder, buffer)) else { return };
+        let (lock, key) = (get_file_lock(inode), (inode, (holder, buffer)));
+        let watches = self.files.get_mut(&lock).expect("both maps have each watch");
+        if watches[&key].ticket <= ticket {
+            watches.remove(&key);
+            self.inodes.remove(&key.1);
+            if watches.is_empty() {
+                self.files.remove(&lock);
+            }
+        }
+    }
+
+    pub fn remove_holder(&mut self, holder: HolderId) {
+        let watchers = self.inodes.range((holder, BufferId(0))..=(holder, BufferId(u64::MAX)));
+        for buffer in Vec::from_iter(watchers.map(|(&(_, buffer), _)| buffer)) {
+            self.remove_watch(holder, buffer, u64::MAX);
+        }
+    }
+
+    pub fn recall_pages(
+        &mut self,
+        inode: Inode,
+        author: Option<HolderId>,
+        sessions: &mut Sessions,
+        context: &mut Context,
+    ) {
+        for (watcher, watch) in self.list_watches_mut(inode).filter(|(watcher, _)| Some(watcher.0) != author) {
+            watch.recall_pages(watcher, inode, sessions, context);
+        }
+    }
+
+    pub fn recall_late_watch(
+        &mut self,
+        request: WatchRequest,
+        needs_refresh: bool,
+        sessions: &mut Sessions,
+        context: &mut Context,
+    ) {
+        let (inode, watcher) = (request.inode, (request.holder, request.buffer));
+        if let Some((_, watch)) = self.list_watches_mut(inode).find(|(other, _)| *other == watcher) {
+            watch.recall_pages(watcher, inode, sessions, context);
+        }
+        if needs_refresh {
+            sessions.send_recall(watcher, inode, RecallKind::Refresh, context);
+        }
+    }
+
+    pub fn refresh_watchers(
+        &mut self,
+        inode: Inode,
+        is_exempt: impl Fn(HolderId) -> bool,
+        sessions: &mut Sessions,
+        context: &mut Context,
+    ) {
+        let watches = Vec::from_iter(self.list_watches_mut(inode).filter(|(watcher, _)| !is_exempt(watcher.0)));
+        let is_awaited = watches.len() <= MAX_AWAITED_WATCHER_COUNT;
+        for (watcher, watch) in watches {
+            if !is_awaited {
+                let due_at = sessions.schedule_refresh(watcher, inode, watch.next_refresh_at.max(context.now), context);
+                (watch.awaited_refresh, watch.next_refresh_at) = (None, due_at + context.timeouts.refresh_interval);
+            } else if !watch.awaited_refresh.is_some_and(|sequence| sessions.is_undelivered(watcher.0, sequence)) {
+                watch.awaited_refresh = Some(sessions.send_recall(watcher, inode, RecallKind::Refresh, context));
+            }
+        }
+    }
+
+    /// The last one of each watcher. It can be served.
+    pub fn list_page_recalls(&self, inode: Inode) -> impl Iterator<Item = (HolderId, Sequence)> {
+        self.list_watches(inode).filter_map(|(watcher, watch)| Some((watcher.0, watch.page_recall?)))
+    }
+
+    /// The last one of each watcher. It can be served.
+    pub fn list_awaited_refreshes(&self, inode: Inode) -> impl Iterator<Item = (HolderId, Sequence)> {
+        self.list_watches(inode).filter_map(|(watcher, watch)| Some((watcher.0, watch.awaited_refresh?)))
+    }
+}

@@ -1,0 +1,100 @@
+//! What delegations and watches add to the calls that do not name them.
+
+use pandofs_protocol::cache::LeasedValue;
+use pandofs_protocol::{Call, CommitResult, HolderId, Inode, Reply, Request, Response, Sequence};
+use pandofs_store::StoreError;
+use pandofs_transport::ShardId;
+
+use super::leader::FileLeader;
+use super::machine::{Decision, Event, Machine, ReadRequest};
+use crate::service::NamespaceService;
+
+/// One call that reads. If it has had to wait, nobody maps its file again until it is dropped.
+pub(super) struct Reader<'a> {
+    leader: &'a FileLeader,
+    holder: Option<HolderId>,
+    arrival: Sequence,
+    waiting_request: Option<ReadRequest>,
+}
+
+impl<'a> Reader<'a> {
+    pub fn new(leader: &'a FileLeader, holder: Option<HolderId>) -> Self {
+        Self { leader, holder, arrival: leader.allocate_sequence(), waiting_request: None }
+    }
+
+    pub fn request_read(&mut self, inode: Inode, needs_pages: bool) -> Decision {
+        if let Some(previous) = self.waiting_request.take_if(|previous| previous.inode != inode) {
+            self.leader.handle_event(Event::ReadEnded(previous));
+        }
+        let request = ReadRequest { inode, holder: self.holder, arrival: self.arrival, needs_pages };
+        let decision = self.leader.handle_event(Event::Read(request));
+        if decision != Decision::Proceed {
+            self.waiting_request = Some(request);
+        }
+        decision
+    }
+}
+
+impl Drop for Reader<'_> {
+    fn drop(&mut self) {
+        if let Some(request) = self.waiting_request {
+            self.leader.handle_event(Event::ReadEnded(request));
+        }
+    }
+}
+
+impl NamespaceService {
+    /// Ends the silence of the request's holder, and delays a read until another holder has committed its mappings.
+    pub async fn admit_request(&self, shard: ShardId, request: &Request) -> Result<(), StoreError> {
+        let Ok(leader) = self.state.file_leaders.get_leader(shard) else { return Ok(()) };
+        if let Some(holder) = request.holder {
+            leader.handle_event(Event::Heard(holder));
+        }
+        if let Call::Open { inode, .. } | Call::GetAttributes { inode, .. } = request.call
+            && leader.get_machine().is_mapped_by_other(inode, request.holder)
+        {
+            let mut reader = Reader::new(&leader, request.holder);
+            while let Decision::Wait(wait) = reader.request_read(inode, false) {
+                Box::pin(leader.wait_for_signal(wait, wait.deadline)).await?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Removes from `response` what would let `holder` use a file that another has mapped, and records the content in it.
+    pub fn filter_response(&self, shard: ShardId, holder: Option<HolderId>, response: &mut Response) {
+        let Ok(leader) = self.state.file_leaders.get_leader(shard) else { return };
+        let is_mapped = |inode| leader.get_machine().is_mapped_by_other(inode, holder);
+        let record_content = |inode| drop(leader.handle_event(Event::ContentSent(inode, holder)));
+        if let Response::Reply(reply) | Response::Leased(Ok(reply), _) = response {
+            match reply {
+                Reply::Entry(entry) => entry.attributes = entry.attributes.filter(|each| !is_mapped(each.inode)),
+                Reply::File(file) => record_content(file.attributes.inode),
+                _ => {}
+            }
+        }
+        if let Response::Leased(_, values) = response {
+            values
+                .retain(|value| !matches!(value, LeasedValue::Inode { attributes, .. } if is_mapped(attributes.inode)));
+            for value in values {
+                if let LeasedValue::Inode { attributes, content: Some(_) } = value {
+                    record_content(attributes.inode);
+                }
+            }
+        }
+    }
+
+    /// Returns once the watchers of the files on `shard` that `reply` shows as changed have told their kernels.
+    pub async fn wait_for_refreshes(&self, shard: ShardId, author: Option<HolderId>, reply: &Reply) {
+        let inodes = match reply {
+            Reply::Commits(CommitResult::Committed(files)) => files.iter().flatten().map(|each| each.inode).collect(),
+            Reply::Attributes(attributes) if attributes.version.is_some() => vec![attributes.inode],
+            _ => return,
+        };
+        let Ok(leader) = self.state.file_leaders.get_leader(shard) else { return };
+        for inode in inodes {
+            // The change is committed, and the watchers of a deposed leader compare versions with the next.
+            let _ = Box::pin(leader.wait_for_watchers(inode, author, Machine::find_refresh_wait)).await;
+        }
+    }
+}

@@ -6,9 +6,10 @@ use std::sync::Arc;
 use pandofs_chunks::{ChunkClient, ChunkOptions, ChunkServer, EpochSource};
 use pandofs_consensus::{Consensus, ConsensusOptions};
 use pandofs_namespace::NamespaceOptions;
+use pandofs_namespace::rows::{HISTORY_TAGS, combine_deltas};
 use pandofs_runtime::SharedRuntime;
 use pandofs_runtime::disk::Disk;
-use pandofs_storage::{Database, LsmEngine};
+use pandofs_storage::{Database, LsmEngine, LsmOptions, copy_rows_to_history};
 use pandofs_store::{Store, StoreOptions, find_attachment_epoch};
 use pandofs_transport::{Layout, LoopAddress, Plane, ShardId, ShardRouter, SharedNetwork};
 
@@ -43,16 +44,27 @@ pub struct NodeOptions {
 }
 
 /// The tables in the engine of one event loop.
-pub(crate) fn list_tables(layout: &Layout, plane: Plane, loop_index: u8) -> Vec<ShardId> {
+fn list_tables(layout: &Layout, plane: Plane, loop_index: u8) -> Vec<ShardId> {
     match plane {
         Plane::Metadata => layout.list_shards().filter(|&shard| layout.get_loop_index(shard) == loop_index).collect(),
         Plane::Data => vec![ShardId::TOPOLOGY],
     }
 }
 
+/// The options of the engine of one event loop that are equal in production and in simulation.
+pub(crate) fn create_engine_options(layout: &Layout, plane: Plane, loop_index: u8) -> LsmOptions {
+    let history_combiner = (plane == Plane::Metadata).then_some(combine_deltas as _);
+    LsmOptions { shards: list_tables(layout, plane, loop_index), history_combiner, ..LsmOptions::default() }
+}
+
 /// Recovers the shards of one event loop and serves them for as long as the runtime runs.
 pub fn start_metadata_loop(resources: LoopResources, options: NodeOptions) -> Result<Rc<Consensus>, ServerError> {
     let LoopResources { address, layout, runtime, engine_runtime, network, disk, engine, disk_monitor } = resources;
+    // The tables of formats 1 to 3 have no history.
+    for shard in list_tables(&layout, Plane::Metadata, address.loop_index) {
+        copy_rows_to_history(&*engine, shard, HISTORY_TAGS, options.consensus.checkpoint_dirty_bytes as usize)
+            .map_err(|cause| ServerError::Io { path: format!("the table of {shard}").into(), cause })?;
+    }
     let database = Database::new(engine_runtime, engine.clone());
     let site = address.node.site;
     let router = ShardRouter::new(runtime.clone(), network.clone(), layout.clone());

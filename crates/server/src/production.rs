@@ -24,7 +24,7 @@ use tokio::sync::{Barrier, SetOnce};
 
 use crate::data_directory::{DataDirectory, NodeIdentity, attach_path};
 use crate::first_start::{AddedNodeRecords, record_start};
-use crate::planes::list_tables;
+use crate::planes::create_engine_options;
 use crate::shutdown::shut_down_on_sigterm;
 use crate::{DiskMonitor, DiskRole, LoopResources, NodeOptions, ServerError, start_data_plane, start_metadata_loop};
 
@@ -108,10 +108,10 @@ impl NodeHost<'_> {
         queues: LoopQueues,
     ) -> Result<LoopResources, ServerError> {
         let [disk_path, engine_path] = self.directory.get_loop_paths(plane, queues.loop_index);
-        let shards = list_tables(self.cluster.get_layout(), plane, queues.loop_index);
+        let options = create_engine_options(self.cluster.get_layout(), plane, queues.loop_index);
         // A process writes less than one run in each microsecond.
         let min_run_id = runtime.get_wall_time() / 1000;
-        let options = LsmOptions { shards, uses_compaction_threads: true, restart_process, min_run_id };
+        let options = LsmOptions { restart_process, min_run_id, ..options };
         let [disk_role, engine_role] = match plane {
             Plane::Metadata => [DiskRole::Log, DiskRole::Tables],
             Plane::Data => [DiskRole::Chunks, DiskRole::ChunkIndex],

@@ -4,13 +4,14 @@
 //! |---|---|
 //! | What a seed selects | `scenario`, `random` |
 //! | What happens in a run | `workload`, `faults`, `membership`, `site_change`, `stale_maps` |
-//! | What is checked at every commit | `recorder`, `replay` |
+//! | What is checked at every commit | `recorder`, `history_reads`, `replay` |
 //! | What is checked after the faults | `convergence`, `workload` |
 //! | What many runs have reached | `coverage`, `summary` |
 
 mod convergence;
 mod coverage;
 mod faults;
+mod history_reads;
 mod membership;
 mod random;
 mod recorder;
@@ -33,6 +34,7 @@ pub use summary::Summary;
 
 use crate::convergence::{wait_for_collection, wait_for_convergence};
 use crate::faults::{FaultInjector, restart_node};
+use crate::history_reads::HistoryReader;
 use crate::membership::{finish_replacement, start_replacement};
 use crate::recorder::Recorder;
 use crate::scenario::{Scenario, SiteChange};
@@ -85,6 +87,8 @@ pub fn run_seed(seed: u64) -> Outcome {
         };
         let replacement = scenario.replacing_site.map(|site| start_replacement(&cluster, site, end_time));
         let (calls, snapshots) = (workloads.run(&recorder, end_time), recorder.sample_snapshots(&cluster, end_time));
+        let history_reader = HistoryReader::new(&cluster, &recorder);
+        let snapshots = join(snapshots, history_reader.run_steps(end_time));
         let site_change = run_changing_site(&cluster, &scenario, &workloads, end_time);
         let (heal_time, import_time, drained_node, ..) =
             join5(faults, site_change, OptionFuture::from(replacement), calls, snapshots).await;
@@ -113,6 +117,7 @@ pub fn run_seed(seed: u64) -> Outcome {
         }
         let final_digest = wait_for_convergence(&cluster, &sites, simulation.get_time()).await;
         assert_eq!(final_digest, digest, "the tree has changed after it converged");
+        history_reader.record_final_reads().await;
         // After `sync`, each site must hold all file data by itself.
         simulation.partition_sites(&Vec::from_iter(sites.chunks(1)));
         join(workloads.check_final_trees(&cluster, &sites), recorder.record_final_snapshots(&cluster)).await;

@@ -34,6 +34,8 @@ pub struct SiteHistory {
     pub transactions: BTreeMap<(u64, (u64, u64)), Writes>,
     /// Each snapshot with its timestamp.
     pub snapshots: Vec<(u64, Rows)>,
+    /// The rows with history that were read as of each timestamp.
+    pub history_reads: Vec<(u64, Rows)>,
 }
 
 #[derive(Default)]
@@ -87,8 +89,12 @@ impl Recorder {
         recorder
     }
 
-    fn list_sites(&self) -> impl Iterator<Item = SiteId> + use<> {
+    pub fn list_sites(&self) -> impl Iterator<Item = SiteId> + use<> {
         (0..self.0.borrow().histories.len() as u16).map(SiteId)
+    }
+
+    pub fn add_history_read(&self, site: SiteId, timestamp: u64, rows: Rows) {
+        self.0.borrow_mut().histories[site.to_index()].history_reads.push((timestamp, rows));
     }
 
     pub fn get_probe_count(&self, name: &str) -> u64 {

@@ -3,12 +3,12 @@
 //! The shards of a site apply a transaction at different times, so no instant shows a whole commit. But the store
 //! promises that its transactions are serializable in timestamp order. This module applies the recorded writes in that
 //! order and checks each state. Each snapshot that a client has read must equal the state at its timestamp, which ties
-//! the replayed states to the real ones.
+//! the replayed states to the real ones. So must each read of the history rows.
 
 use bytes::Bytes;
 use pandofs_crdt::{Entry, FileRecord, Inode, Location};
 use pandofs_fsck::SiteChecker;
-use pandofs_namespace::rows::{RowKey, combine_deltas};
+use pandofs_namespace::rows::{HISTORY_TAGS, RowKey, combine_deltas};
 use pandofs_runtime::codec::decode;
 use pandofs_runtime::{HashMap, HashSet};
 use pandofs_store::Write;
@@ -30,7 +30,9 @@ struct SiteState {
 
 /// Returns the number of states that it has checked.
 pub fn check_history(layout: &Layout, history: SiteHistory, ledgers: &Ledgers) -> u64 {
-    let SiteHistory { site, mut transactions, mut snapshots } = history;
+    let SiteHistory { site, mut transactions, mut snapshots, mut history_reads } = history;
+    history_reads.sort_by_key(|(timestamp, _)| *timestamp);
+    let mut history_reads = history_reads.into_iter().peekable();
     snapshots.sort_by_key(|(timestamp, _)| *timestamp);
     // Collection continues after the final snapshot, and the run can end when only some shards have applied a job.
     let (final_timestamp, _) = snapshots.last().expect("each site has a final snapshot");
@@ -39,7 +41,10 @@ pub fn check_history(layout: &Layout, history: SiteHistory, ledgers: &Ledgers) -
     let (mut state, mut positions) = (SiteState { site, ..SiteState::default() }, ledgers.create_positions());
     for ((timestamp, _), parts) in transactions {
         while let Some(snapshot) = snapshots.next_if(|(snapshot_timestamp, _)| *snapshot_timestamp < timestamp) {
-            state.compare_snapshot(snapshot);
+            state.compare_rows("snapshot", snapshot, |_| true);
+        }
+        while let Some(read) = history_reads.next_if(|(read_timestamp, _)| *read_timestamp < timestamp) {
+            state.compare_history(read);
         }
         let context = format!("{site:?} after its commit at {timestamp}");
         for (shard, writes) in parts {
@@ -48,7 +53,8 @@ pub fn check_history(layout: &Layout, history: SiteHistory, ledgers: &Ledgers) -
         state.check_tree(layout, &context);
         ledgers.check_site_state(&mut positions, |directory| state.list_files(directory), &context);
     }
-    snapshots.for_each(|snapshot| state.compare_snapshot(snapshot));
+    snapshots.for_each(|snapshot| state.compare_rows("snapshot", snapshot, |_| true));
+    history_reads.for_each(|read| state.compare_history(read));
     state_count
 }
 
@@ -111,11 +117,15 @@ impl SiteState {
         assert!(violations.is_empty(), "{context}: fsck reports {violations:?}");
     }
 
-    fn compare_snapshot(&self, (timestamp, rows): (u64, Rows)) {
-        let mut keys = self.rows.keys().chain(rows.keys());
+    fn compare_history(&self, read: (u64, Rows)) {
+        self.compare_rows("history", read, |key| HISTORY_TAGS.contains_key(key));
+    }
+
+    fn compare_rows(&self, source: &str, (timestamp, rows): (u64, Rows), is_included: impl Fn(&[u8]) -> bool) {
+        let mut keys = self.rows.keys().filter(|(_, key)| is_included(key)).chain(rows.keys());
         if let Some(key @ (shard, key_bytes)) = keys.find(|key| self.rows.get(key) != rows.get(key)) {
             panic!(
-                "the snapshot of {:?} at {timestamp} has {:?} for {:?} on {shard}, but the commits give {:?}",
+                "the {source} of {:?} at {timestamp} has {:?} for {:?} on {shard}, but the commits give {:?}",
                 self.site,
                 rows.get(key),
                 RowKey::decode(key_bytes),

@@ -23,7 +23,14 @@ pub struct Database {
 
 impl Database {
     pub fn new(runtime: SharedRuntime, engine: Arc<dyn Engine>) -> Rc<Self> {
-        let context = Rc::new(Context { runtime, engine, cache: RefCell::default(), dirty_bytes: Cell::new(0) });
+        let context = Rc::new(Context {
+            runtime,
+            engine,
+            cache: RefCell::default(),
+            dirty_bytes: Cell::new(0),
+            has_history_garbage: Cell::new(false),
+            key_buffer: RefCell::default(),
+        });
         Rc::new(Self { context, tables: RefCell::default(), is_writing_checkpoint: Cell::new(false) })
     }
 
@@ -37,6 +44,11 @@ impl Database {
         self.context.dirty_bytes.get()
     }
 
+    /// Whether the next checkpoint has a retention with which the engine would free much of a table's history.
+    pub fn has_history_garbage(&self) -> bool {
+        self.context.has_history_garbage.get()
+    }
+
     /// Makes durable, atomically, exactly the writes that precede this call. The checkpoint starts at once and proceeds
     /// even if the returned future is dropped. After an error nothing is lost: the next checkpoint includes the writes.
     ///
@@ -46,6 +58,7 @@ impl Database {
     pub fn write_checkpoint(self: &Rc<Self>) -> impl Future<Output = io::Result<()>> + use<> {
         assert!(!self.is_writing_checkpoint.replace(true), "the previous checkpoint is still in progress");
         let tables: Vec<_> = self.tables.borrow().values().filter_map(Table::freeze_changes).collect();
+        self.context.has_history_garbage.set(false);
         let engine = self.context.engine.clone();
         let write = self.context.runtime.run_blocking(move || write_layers(&*engine, &tables));
 

@@ -8,7 +8,7 @@ use bytes::Bytes;
 use pandofs_types::ShardId;
 
 use crate::layer::LayerView;
-use crate::{DiscardedRanges, KeyRange};
+use crate::{DiscardedRanges, KeyHead, KeyRange, Retention};
 
 /// Receives the key and the value of each row of a scan. A value of `None` only reports the cost of passing a deleted
 /// or overwritten row.
@@ -35,6 +35,11 @@ pub trait Engine: EngineReader {
 
     /// The [`TableChanges::get_discarded_ranges`] of the last checkpoint of `shard`.
     fn get_discarded_ranges(&self, shard: ShardId) -> DiscardedRanges;
+
+    /// Whether a checkpoint with `retention` would start a compaction that frees history rows of `shard`.
+    fn is_history_collection_due(&self, _shard: ShardId, _retention: &Retention) -> bool {
+        false
+    }
 
     /// Applies `tables`, which are in ascending shard order, and blocks until they are durable. Readers and crash
     /// recovery see all of the changes or none of them, also after an error. Calls do not overlap.
@@ -71,6 +76,12 @@ impl TableChanges<'_> {
     /// All discarded ranges of the table. Once the checkpoint is durable, the engine can remove their rows at any time.
     pub fn get_discarded_ranges(&self) -> &DiscardedRanges {
         self.discarded
+    }
+
+    /// `None` if the row `key` is unchanged, and `Some(None)` if it is deleted.
+    pub(crate) fn get(&self, key: &[u8]) -> Option<Option<&[u8]>> {
+        let change = self.layer.sections.iter().find_map(|section| section.get(KeyHead::new(key), key));
+        change.or(self.is_cleared().then_some(None))
     }
 
     /// In ascending key order. None is discarded.

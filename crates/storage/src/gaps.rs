@@ -14,7 +14,7 @@ use bytes::Bytes;
 
 use crate::layer::LayerView;
 use crate::scan::{ChangeFinder, LowerRows};
-use crate::{KeyRange, RowVisitor};
+use crate::{HistoryKey, KeyRange, RowVisitor};
 
 const MAX_GAP_COUNT: usize = 1024;
 
@@ -98,8 +98,10 @@ impl Gaps {
         gap.range.ends_after(key).then_some(&gap.range)
     }
 
-    fn add_gap(&mut self, range: KeyRange, hidden_row_count: u64) {
-        if range.is_empty() {
+    fn add_gap(&mut self, mut range: KeyRange, hidden_row_count: u64) {
+        range.end = range.end.map(get_stable_bound);
+        let follows_history_row = range.start.split_last().is_some_and(|(_, key)| HistoryKey::decode(key).is_some());
+        if range.is_empty() || follows_history_row {
             return;
         }
         if self.0.len() >= MAX_GAP_COUNT {
@@ -126,9 +128,14 @@ impl Gaps {
     pub fn truncate_gaps(&mut self, mut find_end: impl FnMut(&KeyRange) -> Option<Bytes>) {
         self.0.retain(|_, Gap { range, .. }| {
             if let Some(end) = find_end(range) {
-                range.end = Some(end);
+                range.end = Some(get_stable_bound(end));
             }
             !range.is_empty()
         });
     }
+}
+
+/// Compaction can change the last byte of a history key, which must not move the row into an adjacent gap.
+fn get_stable_bound(key: Bytes) -> Bytes {
+    key.slice(..key.len() - usize::from(HistoryKey::decode(&key).is_some()))
 }

@@ -5,7 +5,7 @@ use serde::{Deserialize, Serialize};
 use crate::KeyRange;
 
 /// The number of leading key bytes in a [`KeyHead`].
-const PREFIX_LENGTH: usize = 15;
+pub(crate) const PREFIX_LENGTH: usize = 15;
 
 /// The first 15 bytes of a key, padded with zeros, and then its length, capped at 16. Unequal heads are ordered like
 /// their keys.

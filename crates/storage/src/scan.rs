@@ -31,7 +31,7 @@ impl ScanLimit {
         self.is_reached_at(rows.len(), rows.iter().map(|(key, value)| key.len() + value.len()).sum())
     }
 
-    fn is_reached_at(&self, row_count: usize, byte_count: usize) -> bool {
+    pub(crate) fn is_reached_at(&self, row_count: usize, byte_count: usize) -> bool {
         row_count >= self.row_count || byte_count >= self.byte_count
     }
 }

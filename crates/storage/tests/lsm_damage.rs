@@ -104,8 +104,12 @@ fn damage_restarts_the_process_even_if_the_disk_refuses_its_marker() {
     static RESTART_COUNT: AtomicU32 = AtomicU32::new(0);
     let disk = create_disk(10);
     let restart_process = || _ = RESTART_COUNT.fetch_add(1, Ordering::Relaxed);
-    let options =
-        LsmOptions { shards: vec![DAMAGED, INTACT], uses_compaction_threads: false, restart_process, min_run_id: 0 };
+    let options = LsmOptions {
+        shards: vec![DAMAGED, INTACT],
+        uses_compaction_threads: false,
+        restart_process,
+        ..LsmOptions::default()
+    };
     let engine = LsmEngine::open(disk.to_shared(), &options).unwrap();
     disk.corrupt_byte("0.run", 10).unwrap();
     disk.fail_writes();

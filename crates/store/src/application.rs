@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use pandofs_runtime::LocalBoxFuture;
-use pandofs_storage::{DeltaCombiner, Table};
+use pandofs_storage::{DeltaCombiner, HistoryTags, Table};
 use pandofs_transport::ShardId;
 use serde::{Deserialize, Serialize};
 
@@ -39,10 +39,15 @@ pub trait JobWorker {
     fn run_step<'a>(&'a mut self, step: &'a mut JobStep) -> LocalBoxFuture<'a, Result<(), JobAborted>>;
 }
 
-/// Row keys of the application must start with a byte below `0xF0`.
+/// Row keys of the application must start with a byte below `0xF0`, other than `0x40` to `0x7F`, which hold history.
 pub trait Application {
     /// The function that applies each [`crate::Write::Delta`]. Deltas that are written under a shared lock must commute.
     fn get_delta_combiner(&self) -> DeltaCombiner;
+
+    /// The rows that can be read as of an earlier timestamp.
+    fn get_history_tags(&self) -> HistoryTags {
+        HistoryTags::default()
+    }
 
     /// Rebuilds in-memory state. Runs on each replica at start and after `table` was replaced by a snapshot.
     fn load_shard(&self, shard: ShardId, table: &Table);

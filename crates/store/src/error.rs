@@ -26,6 +26,8 @@ pub enum StoreError {
     RequestExpired,
     #[error("the request timed out: the shard has no reachable leader, or is overloaded")]
     TimedOut,
+    #[error("the history of that timestamp is no longer retained")]
+    HistoryExpired,
 }
 
 impl StoreError {
@@ -35,7 +37,9 @@ impl StoreError {
             Self::NotLeader { leader_index } => RouteError::NotLeader { leader_index },
             Self::Aborted | Self::SnapshotExpired => RouteError::NotLeader { leader_index: None },
             Self::OutcomeUnknown | Self::TimedOut => RouteError::NoReply,
-            Self::InvalidRequest | Self::SiteRefused | Self::RequestExpired => RouteError::Rejected,
+            Self::InvalidRequest | Self::SiteRefused | Self::RequestExpired | Self::HistoryExpired => {
+                RouteError::Rejected
+            }
         }
     }
 }

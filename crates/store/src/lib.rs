@@ -7,6 +7,7 @@
 //! | `shard` | What each replica applies, and what its leader adds |
 //! | `transaction` | Locks, parallel commit and exactly-once retries within a site |
 //! | `read` | Point reads, snapshots and read leases |
+//! | `history` | Reads as of an earlier timestamp, and the retention of their rows |
 //! | `replication` | Streams between sites; lag and stability; added and lost sites |
 //! | `merge` | Site-wide jobs, which apply remote operations |
 //! | `flow_control` | The division of a site's capacity between local calls and merges |
@@ -16,6 +17,7 @@ mod application;
 mod attachment;
 mod error;
 mod flow_control;
+mod history;
 mod merge;
 mod options;
 mod read;
@@ -30,9 +32,14 @@ pub use attachment::{
     SubjectNeeds, SupersededAttachment, UnmergedOperations, find_attachment_epoch,
 };
 pub use error::StoreError;
+pub use history::{
+    HORIZON_DELAY, RetainedHistory, RetentionOwner, RowsAsOf, SiteHistory, create_retention_write,
+    decode_retention_row, get_retention_range,
+};
 pub use merge::job::{JobAborted, JobStep};
 pub use merge::plan::{ComputePool, RemoteOperations};
 pub use options::StoreOptions;
+pub use pandofs_storage::RowState;
 pub use pandofs_types::{LeaseKey, LeasePoll, LeaseWriter, LockId, LockMode, RequestId, SessionId, VersionVector};
 pub use read::Reads;
 pub use read::lease::{Author, GrantPolicy, PendingChange};

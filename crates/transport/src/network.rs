@@ -73,6 +73,8 @@ pub enum Service {
     ChunkForward,
     /// The reply is the number of nodes that the receiver's cluster file lists for its site.
     ListedNodeCount,
+    /// Raw rows as of an earlier timestamp, and their retention.
+    RowHistory,
 }
 
 impl Service {
@@ -97,9 +99,12 @@ impl Service {
             Self::Revocation => true,
             Self::Retirement | Self::Import | Self::LossAcceptance => role == Role::Administrator,
             Self::AttachmentEpoch | Self::ChunkTransfer => matches!(role, Role::Node(_)),
-            Self::Snapshot | Self::Counters | Self::NodeStatus | Self::Membership | Self::History => {
-                !matches!(role, Role::Client { .. })
-            }
+            Self::Snapshot
+            | Self::Counters
+            | Self::NodeStatus
+            | Self::Membership
+            | Self::History
+            | Self::RowHistory => !matches!(role, Role::Client { .. }),
             Self::Raft | Self::RaftTransfer | Self::Transaction | Self::Merge | Self::Stream | Self::ChunkPeer => {
                 matches!(role, Role::Node(_))
             }

@@ -3,6 +3,7 @@
 use bytes::{Buf, Bytes};
 use pandofs_crdt::{Collision, Inode, LinkId, Location, Timestamp};
 use pandofs_protocol::NameHash;
+use pandofs_storage::HistoryTags;
 use pandofs_transport::SiteId;
 use smallvec::SmallVec;
 
@@ -42,6 +43,21 @@ const DISPLACED: u8 = 40;
 const VACATED_NAME: u8 = 41;
 const TOUCHED: u8 = 42;
 const LAST_TAG: u8 = TOUCHED;
+
+/// The rows from which the tree can be read as of an earlier timestamp.
+pub const HISTORY_TAGS: HistoryTags = HistoryTags::new(&[
+    FILE,
+    ALIAS,
+    DIRECTORY,
+    VERSION,
+    PARTITION,
+    LINK,
+    LINK_INDEX,
+    VERSION_INDEX,
+    UNION,
+    COLLISION,
+    UNION_SCAN,
+]);
 
 const HEADER: u8 = 0;
 const ENTRY: u8 = 1;
@@ -440,7 +456,7 @@ pub(crate) mod ranges {
 
     /// The rows that only a newer build writes.
     pub fn get_unknown_range() -> KeyRange {
-        KeyRange::new(vec![LAST_TAG + 1], vec![pandofs_store::FIRST_RESERVED_TAG])
+        KeyRange::new(vec![LAST_TAG + 1], pandofs_storage::get_history_range(&KeyRange::all()).start)
     }
 
     fn encode_entry_prefix(directory: Inode, hash: NameHash) -> Vec<u8> {

@@ -44,6 +44,8 @@
 //! `File`, `Tombstone`, `Version`, `Link`, `Directory` and the attributes in `Header` are replicated state. The rest is derived from it,
 //! and can differ between sites in its partitioning. The root's header is absent until it first changes.
 //!
+//! The tags `40` to `7F` hold the history of the rows with [`HISTORY_TAGS`], which the store derives from their writes.
+//!
 //! [`DirectoryRecord`]: pandofs_crdt::DirectoryRecord
 //! [`Inode`]: pandofs_crdt::Inode
 
@@ -53,8 +55,8 @@ mod key;
 use bytes::Bytes;
 pub use header::Header;
 pub(crate) use header::HeaderDelta;
-pub use key::RowKey;
 pub use key::ranges::list_manifest_ranges;
+pub use key::{HISTORY_TAGS, RowKey};
 pub(crate) use key::{InlineKey, ranges, read_entry_hash};
 use pandofs_chunks::Manifest;
 use pandofs_crdt::{

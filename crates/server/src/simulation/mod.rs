@@ -16,7 +16,7 @@ use pandofs_storage::{LsmEngine, LsmOptions};
 use pandofs_store::wait_for_verification;
 use pandofs_transport::{Layout, LoopAddress, NodeId, NodeState, Plane, ShardId, ShardRouter, SiteId};
 
-use crate::planes::list_tables;
+use crate::planes::create_engine_options;
 use crate::{
     HANDOVER_TIMEOUT, LoopResources, NodeOptions, NodeStatus, ServerError, get_node_status, start_data_plane,
     start_metadata_loop,
@@ -189,9 +189,8 @@ impl SimulatedCluster {
         let engine_runtime = GatedRuntime::new(process.get_runtime());
         self.engine_runtimes.borrow_mut().insert(node, engine_runtime.clone());
         let open_resources = move |plane, loop_index, storage: &LoopStorage| {
-            let shards = list_tables(&layout, plane, loop_index);
-            let options =
-                LsmOptions { shards, uses_compaction_threads: false, restart_process: request_restart, min_run_id: 0 };
+            let options = create_engine_options(&layout, plane, loop_index);
+            let options = LsmOptions { uses_compaction_threads: false, restart_process: request_restart, ..options };
             let engine = LsmEngine::open(storage.engine_disk.to_shared(), &options);
             Ok::<_, ServerError>(LoopResources {
                 address: LoopAddress { node, loop_index },

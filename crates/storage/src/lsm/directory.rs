@@ -23,12 +23,12 @@ use pandofs_runtime::disk::{Disk, File};
 use pandofs_types::ShardId;
 use serde::{Deserialize, Serialize};
 
-use crate::DiscardedRanges;
 use crate::lsm::checksum::{append_checksum, create_corruption_error, is_damage, verify_checksum};
 use crate::lsm::engine::LsmOptions;
 use crate::lsm::run::Run;
 use crate::lsm::run_writer::NewRun;
 use crate::lsm::tables::{Family, Tables};
+use crate::{DiscardedRanges, EngineReader, RETENTION_KEY, Retention};
 
 const VERSION: u32 = 1;
 /// An empty file of release 0.1.0.
@@ -177,6 +177,12 @@ impl Directory {
             (self.restart_process)();
         }
         error
+    }
+
+    /// The retention of `shard` in `tables`.
+    pub fn load_retention(&self, tables: &Tables, shard: ShardId) -> io::Result<Retention> {
+        let value = tables.get(shard, RETENTION_KEY).map_err(|error| self.handle_read_error(shard, error))?;
+        Ok(Retention::decode_row(value.as_deref()))
     }
 
     pub fn get_tables(&self) -> Arc<Tables> {

@@ -3,7 +3,7 @@
 //! | Part | Content |
 //! |---|---|
 //! | Each block | rows (see `block`) in their stored form (see `compression`) |
-//! | Summary | the encoded [`Summary`], checksum |
+//! | Summary | the encoded [`Summary`], its [`HistoryStatistics`] if it has them, checksum |
 //! | Footer | the offset of the summary, as a little-endian `u64` |
 
 use std::cmp::Ordering;
@@ -16,6 +16,7 @@ use pandofs_runtime::codec::decode;
 use pandofs_runtime::disk::File;
 use serde::{Deserialize, Serialize};
 
+use crate::history::statistics::HistoryStatistics;
 use crate::lsm::block::{EncodedRow, count_shared_bytes};
 use crate::lsm::checksum::{create_corruption_error, verify_checksum};
 use crate::lsm::compression::unpack_block;
@@ -99,6 +100,9 @@ pub(crate) struct Summary {
     pub index: BlockIndex,
     pub filter: Filter,
     pub tags: Vec<TagStatistics>,
+    /// Only for history rows.
+    #[serde(skip)]
+    pub history: Option<HistoryStatistics>,
 }
 
 pub(crate) struct Run {
@@ -198,7 +202,9 @@ fn read_summary(id: RunId, file: &dyn File) -> io::Result<Summary> {
     let start = u64::from_le_bytes(footer);
     let mut bytes = vec![0; end.checked_sub(start).ok_or_else(corrupt)? as usize];
     file.read_at(&mut bytes, start)?;
-    verify_checksum(&bytes).and_then(|bytes| decode(bytes).ok()).ok_or_else(corrupt)
+    let bytes = verify_checksum(&bytes).ok_or_else(corrupt)?;
+    let add_statistics = |(summary, history)| Summary { history: Some(history), ..summary };
+    decode(bytes).or_else(|_| decode(bytes).map(add_statistics)).map_err(|_| corrupt())
 }
 
 /// The row with `key`, if any. It restores no key. `None` if the block is malformed or ends below `key`.

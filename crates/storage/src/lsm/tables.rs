@@ -12,7 +12,7 @@ use crate::lsm::cursor::visit_rows;
 use crate::lsm::directory::RunId;
 use crate::lsm::filter::PrefixHash;
 use crate::lsm::run::Run;
-use crate::{DiscardedRanges, EngineReader, KeyHead, KeyRange, RowVisitor};
+use crate::{DiscardedRanges, EngineReader, HistoryKey, KeyHead, KeyRange, RowVisitor};
 
 /// The rows of one table whose keys have the same first four bits. Each family has its own runs, so the garbage of one
 /// kind of row is removed without rewriting the other kinds.
@@ -26,6 +26,10 @@ impl Family {
     #[inline]
     pub fn new(shard: ShardId, key: &[u8]) -> Self {
         Self { shard, index: key.first().map_or(0, |tag| tag >> 4) }
+    }
+
+    pub fn has_history_tags(self) -> bool {
+        HistoryKey::has_history_tag(&[self.index << 4])
     }
 }
 

@@ -9,7 +9,7 @@ use std::rc::Rc;
 use crate::Shards;
 
 pub struct Reads {
-    shards: Rc<Shards>,
+    pub(crate) shards: Rc<Shards>,
 }
 
 impl Reads {

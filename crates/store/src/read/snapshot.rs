@@ -16,6 +16,7 @@ use pandofs_transport::{Layout, Service, ShardId, ShardRouter, SiteId};
 use serde::{Deserialize, Serialize};
 
 use super::Reads;
+use crate::history::skip_history;
 use crate::shard::command::TransactionId;
 use crate::shard::leader::Leader;
 use crate::{Row, StoreError, Write, WriteBatch};
@@ -233,7 +234,10 @@ impl Reads {
             }
             SnapshotRequest::Scan(id, range, byte_count) => {
                 let limit = ScanLimit { byte_count: byte_count.clamp(1, REMOTE_PAGE.byte_count), ..REMOTE_PAGE };
-                self.read_snapshot(shard, id, |rows| (id, rows.scan(&range, limit)))
+                self.read_snapshot(shard, id, |rows| {
+                    let mut pages = skip_history(&range).into_iter().map(|part| rows.scan(&part, limit));
+                    (id, pages.find(|page| !page.is_empty()).unwrap_or_default())
+                })
             }
             SnapshotRequest::Close(id) => {
                 self.close_snapshot(shard, id);
@@ -298,7 +302,7 @@ impl SiteSnapshot {
         self.timestamp
     }
 
-    /// The first rows of `range`. The result is empty only if there are none.
+    /// The first rows of `range`. The result is empty only if there are none. Only a range that starts at a history row has those.
     pub async fn scan_page(&self, shard: ShardId, range: KeyRange) -> Result<Vec<Row>, SnapshotError> {
         let request = SnapshotRequest::Scan(self.ids[shard.to_index()], range, self.page_bytes.get());
         let (_, rows) = self.send_request(shard, request).await?;

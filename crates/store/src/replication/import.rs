@@ -19,6 +19,7 @@ use pandofs_transport::{Service, ShardId, ShardRouter, SiteId};
 use serde::{Deserialize, Serialize};
 
 use super::Replication;
+use crate::history::skip_history;
 use crate::read::snapshot::estimate_transfer_time;
 use crate::replication::log::Item;
 use crate::shard::command::{Command, TransactionId};
@@ -26,7 +27,7 @@ use crate::shard::leader::Leader;
 use crate::shard::replica::Replica;
 use crate::shard::rows::FIRST_RESERVED_TAG;
 use crate::shard::rows::{MARKS_KEY, MERGE_STATE_KEY, Marks, MergeState, Series};
-use crate::{Application, Row, SiteSnapshot, SnapshotError, StoreError, VersionVector};
+use crate::{Application, Row, SiteSnapshot, SnapshotError, StoreError, VersionVector, Write, WriteBatch};
 use pandofs_progress::list_active_sites;
 use pandofs_progress::{SitePosition, SyncError, get_site_position};
 
@@ -119,20 +120,28 @@ impl Replica {
         }
         self.state.import.phase = match (self.state.import.phase, step) {
             (ImportPhase::Clearing, ImportStep::Clear) => {
-                let ranges = [get_application_range(), Series::get_all_logs_range()];
+                let ranges = [skip_history(&get_application_range()), vec![Series::get_all_logs_range()]].concat();
                 let rows: Vec<_> = ranges.iter().flat_map(|range| self.table.scan(range, CLEAR_PAGE)).collect();
-                rows.iter().for_each(|(key, _)| self.table.delete(key));
+                for (key, _) in &rows {
+                    self.table.delete(key);
+                    self.table.delete_history(key);
+                }
                 if rows.is_empty() { ImportPhase::Loading } else { ImportPhase::Clearing }
             }
             (ImportPhase::Loading, ImportStep::Load { source, page, rows }) => {
-                let mut items = Vec::new();
+                let (mut items, mut writes) = (Vec::new(), WriteBatch::default());
                 for (key, value) in rows.into_iter().filter(|(key, _)| !application.is_site_local(key)) {
                     for attachment in application.list_attachments(&key, &value).into_iter().map(Some) {
                         Item { timestamp: page, is_merge_record: false, payload: key.clone(), attachment }
                             .encode(&mut items);
                     }
+                    // A repeated page must not record its history again.
+                    if self.table.get(&key).is_none() {
+                        writes.push(Write::Insert { key: &key, value: &value });
+                    }
                     self.table.put(key, value);
                 }
+                self.record_history(application, TransactionId { process: attempt, sequence: page }, 0, &writes);
                 self.table.put(Series::Log(source).encode_key(page, None), items);
                 ImportPhase::Loading
             }

@@ -3,6 +3,7 @@
 use std::ops::Range;
 
 use bytes::Bytes;
+use pandofs_storage::Retention;
 use pandofs_transport::{ShardId, SiteId};
 use pandofs_types::CommitReceipt;
 use serde::{Deserialize, Serialize};
@@ -102,6 +103,8 @@ pub(crate) enum Command {
     StoreReceiptSecret(ReceiptSecret),
     StoreReceipts(Vec<CommitReceipt>),
     DeleteReceipt((ShardId, u64)),
+    /// Expires all other timestamps. Raises the ceiling to the horizon, so that no later leader commits below it.
+    LimitRetention(Retention),
 }
 
 #[cfg(test)]

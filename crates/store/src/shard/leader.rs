@@ -19,7 +19,7 @@ use pandofs_runtime::codec::encode;
 use pandofs_runtime::{HybridClock, SharedRuntime, probe};
 use pandofs_storage::{KeyRange, Table};
 use pandofs_transport::ShardId;
-use tokio::sync::{Notify, oneshot};
+use tokio::sync::{Mutex, Notify, oneshot};
 
 use crate::flow_control::admission::Admission;
 use crate::merge::delivery::Mailbox;
@@ -76,6 +76,8 @@ pub(crate) struct Leader {
     /// Those of the table and of the proposals.
     pub receipts: RefCell<Receipts>,
     pub receipt_secret: Cell<Option<ReceiptSecret>>,
+    /// Held from the check of a change of the retention or of its owners until that is applied.
+    pub retention_lock: Mutex<()>,
     is_stopped: Cell<bool>,
     /// The proposals that are not yet applied, in log order.
     proposals: RefCell<VecDeque<Proposal>>,
@@ -114,6 +116,7 @@ impl Leader {
             audit_ranges: RefCell::default(),
             receipts: RefCell::new(load_receipts(&replica.table)),
             receipt_secret: Cell::default(),
+            retention_lock: Mutex::default(),
             is_stopped: Cell::new(false),
             proposals: RefCell::default(),
             deferred: RefCell::default(),
@@ -263,6 +266,7 @@ impl Leader {
             | Command::StoreReceiptSecret(_)
             | Command::StoreReceipts(_)
             | Command::DeleteReceipt(_)
+            | Command::LimitRetention(_)
             | Command::Stage { .. }
             | Command::StageLocks { .. }
             | Command::DeleteSessions(_)

@@ -31,6 +31,10 @@ impl CommitVector {
         self.0.get(index).copied().unwrap_or(0)
     }
 
+    pub fn get_maximum(&self) -> u64 {
+        self.0.iter().copied().max().unwrap_or(0)
+    }
+
     fn raise_all(&mut self, other: &Self) {
         let indexes = 0..self.0.len().max(other.0.len());
         self.0 = indexes.map(|index| self.get(index).max(other.get(index))).collect();

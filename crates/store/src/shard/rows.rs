@@ -16,6 +16,8 @@
 //! | `FB` | the gaps between the commits of different terms (see `rollback`) |
 //! | `FB` `00` | the secret of the shard's receipts (see `receipts`) |
 //! | `FB` `01` shard, start of its term | a receipt of that shard |
+//! | `FB` `02` | [`pandofs_storage::Retention`] |
+//! | `FB` `04` owner, on the topology shard | [`crate::RetainedHistory`] |
 //! | `FC`, on the topology shard | [`crate::Damage`] |
 //! | `FD` | the attachment epoch |
 //! | `FE` and any suffix | a site-local row of the application |
@@ -50,6 +52,7 @@ pub(crate) const SESSION_BOUND_KEY: &[u8] = &[0xFA];
 pub(crate) const GAPS_KEY: &[u8] = &[0xFB];
 pub(crate) const RECEIPT_SECRET_KEY: &[u8] = &[0xFB, 0];
 pub(crate) const RECEIPT_PREFIX: &[u8] = &[0xFB, 1];
+pub(crate) const RETENTION_OWNER_PREFIX: &[u8] = &[0xFB, 4];
 pub(crate) const DAMAGE_KEY: &[u8] = &[0xFC];
 pub(crate) const ATTACHMENT_EPOCH_KEY: &[u8] = &[0xFD];
 

@@ -129,7 +129,7 @@ impl Cluster {
             .unwrap()
     }
 
-    /// The counters of one snapshot, and the number of the store's own rows in it.
+    /// The counters of one snapshot, and the number of the store's own rows in it, apart from the retention.
     pub async fn read_site(&self, site: SiteId) -> Result<(BTreeMap<Counter, i64>, usize), SnapshotError> {
         let snapshot = SiteSnapshot::create(&self.administrator, site).await?;
         let (mut counters, mut store_row_count) = (BTreeMap::new(), 0);
@@ -141,7 +141,7 @@ impl Cluster {
                 range = range.start_after(last_key);
                 for (key, value) in rows {
                     match key[0] {
-                        0xF0.. => store_row_count += 1,
+                        0xF0.. => store_row_count += usize::from(key != pandofs_storage::RETENTION_KEY),
                         _ => drop(counters.insert(decode(&key).unwrap(), decode(&value).unwrap())),
                     }
                 }

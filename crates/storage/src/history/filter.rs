@@ -1,0 +1,203 @@
+//! Drops the history rows that no retained timestamp needs, while a run is written.
+//!
+//! A write is *visible* if a retained timestamp lies between it and the next write to its row. Each visible write replaces the
+//! invisible ones before it. A deletion also keeps the put that it deleted, so that the last state of a retained row stays known.
+//!
+//! Other runs can have more writes to the same row: deltas are recorded out of timestamp order, and a copied table arrives in
+//! key order. So deltas are folded, and a deletion is dropped, only within timestamps that no other run overlaps.
+
+use std::io;
+use std::ops::{Range, RangeInclusive};
+
+use bytes::Bytes;
+
+use super::key::set_kind;
+use super::read::evaluate_writes;
+use super::statistics::HistoryStatistics;
+use super::{HistoryKey, Retention, WriteKind};
+use crate::lsm::StoredRow;
+use crate::{Change, DeltaCombiner};
+
+/// Receives the remaining rows in ascending key order.
+type RowSink<'a> = dyn FnMut(StoredRow) -> io::Result<()> + 'a;
+
+#[derive(Clone)]
+struct BufferedWrite {
+    key: Range<usize>,
+    value: Range<usize>,
+    timestamp: u64,
+    kind: WriteKind,
+    is_new: bool,
+    is_compressed: bool,
+}
+
+pub(crate) struct HistoryFilter {
+    retention: Retention,
+    combiner: DeltaCombiner,
+    /// The input has every write with one of these timestamps.
+    closed_timestamps: RangeInclusive<u64>,
+    has_other_runs: bool,
+    statistics: HistoryStatistics,
+    /// The keys and values of the writes to one row. It starts with their common [`HistoryKey::prefix`].
+    buffer: Vec<u8>,
+    prefix_length: usize,
+    /// Newest first.
+    input: Vec<BufferedWrite>,
+    /// Oldest first.
+    output: Vec<BufferedWrite>,
+}
+
+impl HistoryFilter {
+    /// `retention` is durable at the latest with the output. `newer_runs` and `older_runs` describe the runs that are durable by
+    /// then too, and are not in the input.
+    pub fn new(
+        retention: Retention,
+        combiner: DeltaCombiner,
+        newer_runs: &[&HistoryStatistics],
+        older_runs: &[&HistoryStatistics],
+    ) -> Self {
+        let start = older_runs.iter().filter_map(|run| Some(run.timestamp_bounds?.1 + 1)).max().unwrap_or(0);
+        let ends = newer_runs.iter().filter_map(|run| Some(run.timestamp_bounds?.0.checked_sub(1)));
+        // The default horizon of 0 promises nothing.
+        let end = ends.fold(Some(retention.get_horizon()).filter(|&horizon| horizon > 0), Option::min);
+        Self {
+            retention,
+            combiner,
+            closed_timestamps: end.map_or(RangeInclusive::new(1, 0), |end| start..=end),
+            has_other_runs: !newer_runs.is_empty() || !older_runs.is_empty(),
+            statistics: HistoryStatistics::default(),
+            buffer: Vec::new(),
+            prefix_length: 0,
+            input: Vec::new(),
+            output: Vec::new(),
+        }
+    }
+
+    /// Keys must ascend.
+    #[inline]
+    pub fn add_row(&mut self, row: StoredRow, sink: &mut RowSink) -> io::Result<()> {
+        let StoredRow { change: Change { key, value, is_new }, is_compressed } = row;
+        let Some(value) = value else {
+            // Only a table without a retention has deleted history rows.
+            self.flush_row(sink)?;
+            return sink(row);
+        };
+        let HistoryKey { prefix, timestamp, kind, .. } = HistoryKey::decode_stored(key);
+        if *prefix != self.buffer[..self.prefix_length] {
+            self.flush_row(sink)?;
+            self.prefix_length = prefix.len();
+        }
+        let (key, value) = (self.append_bytes(key), self.append_bytes(value));
+        self.input.push(BufferedWrite { key, value, timestamp, kind, is_new, is_compressed });
+        Ok(())
+    }
+
+    pub fn finish(mut self, sink: &mut RowSink) -> io::Result<HistoryStatistics> {
+        self.flush_row(sink)?;
+        Ok(self.statistics)
+    }
+
+    #[inline]
+    fn append_bytes(&mut self, bytes: &[u8]) -> Range<usize> {
+        self.buffer.extend_from_slice(bytes);
+        self.buffer.len() - bytes.len()..self.buffer.len()
+    }
+
+    fn to_stored_row(&self, write: &BufferedWrite) -> StoredRow<'_> {
+        let (key, value) = (&self.buffer[write.key.clone()], Some(&self.buffer[write.value.clone()]));
+        StoredRow { change: Change { key, value, is_new: write.is_new }, is_compressed: write.is_compressed }
+    }
+
+    /// Filters and writes the buffered history of one row.
+    fn flush_row(&mut self, sink: &mut RowSink) -> io::Result<()> {
+        let mut segment_start = 0;
+        while let Some(write) = self.input.pop() {
+            let next = self.input.last();
+            let is_visible = next.is_none_or(|next| self.retention.overlaps(write.timestamp, next.timestamp));
+            self.output.push(write);
+            if is_visible {
+                self.collapse_segment(segment_start)?;
+                segment_start = self.output.len();
+            }
+        }
+        while let Some(write) = self.output.pop() {
+            self.count_write(&write);
+            set_kind(&mut self.buffer[write.key.clone()], write.kind);
+            sink(self.to_stored_row(&write))?;
+        }
+        self.buffer.clear();
+        self.prefix_length = 0;
+        Ok(())
+    }
+
+    /// Shortens the output from the index `start` on, where only the last write is visible.
+    fn collapse_segment(&mut self, start: usize) -> io::Result<()> {
+        let (first, last_index) = (&self.output[start], self.output.len() - 1);
+        let is_end_closed = self.closed_timestamps.contains(&self.output[last_index].timestamp);
+        let is_closed_from = |timestamp| is_end_closed && self.closed_timestamps.contains(&timestamp);
+        let was_absent =
+            start == 0 && is_closed_from(if first.kind == WriteKind::Insert { first.timestamp } else { 0 });
+        if start == last_index && !was_absent {
+            return Ok(());
+        }
+        self.fold_deltas(last_index)?;
+        let mut end = start + find_base(&self.output[start..]).unwrap_or(0);
+        if self.output[end].kind == WriteKind::Delete && was_absent {
+            end += 1;
+        } else if self.output[end].kind == WriteKind::Delete && end > start {
+            self.fold_deltas(end - 1)?;
+            end = start + find_base(&self.output[start..end]).unwrap_or(0);
+        }
+        self.output.drain(start..end);
+        if let Some(BufferedWrite { kind: kind @ (WriteKind::Insert | WriteKind::Put), .. }) =
+            self.output.get_mut(start)
+        {
+            *kind = if was_absent { WriteKind::Insert } else { WriteKind::Put };
+        }
+        Ok(())
+    }
+
+    /// If the write at `index` of the output is a delta, and all earlier writes that it applies to are known, replaces it by its result.
+    fn fold_deltas(&mut self, index: usize) -> io::Result<()> {
+        let delta = self.output[index].clone();
+        if delta.kind != WriteKind::Delta || !self.closed_timestamps.contains(&delta.timestamp) {
+            return Ok(());
+        }
+        let base_index = find_base(&self.output[..index]);
+        if !self.closed_timestamps.contains(&base_index.map_or(0, |index| self.output[index].timestamp)) {
+            return Ok(());
+        }
+        let unpack_write = |write: &BufferedWrite| {
+            let value = self.to_stored_row(write).unpack_value()?.unwrap_or_default();
+            Ok((write.kind, Bytes::from(value.into_owned())))
+        };
+        let writes = self.output[base_index.unwrap_or(0)..=index]
+            .iter()
+            .rev()
+            .map(unpack_write)
+            .collect::<io::Result<Vec<_>>>()?;
+        let key = HistoryKey::decode_stored(&self.buffer[delta.key.clone()]).to_row_key();
+        let result = evaluate_writes(&key, writes.into_iter(), || self.combiner);
+        let kind = if result.is_some() { WriteKind::Put } else { WriteKind::Delete };
+        let value = self.append_bytes(&result.unwrap_or_default());
+        self.output[index] = BufferedWrite { value, kind, is_compressed: false, ..delta };
+        Ok(())
+    }
+
+    /// The output ends with the writes that precede `write`.
+    fn count_write(&mut self, &BufferedWrite { timestamp, kind, .. }: &BufferedWrite) {
+        self.statistics.add_row(timestamp);
+        let Some(before) = timestamp.checked_sub(1).filter(|_| kind != WriteKind::Insert) else { return };
+        let latest = self.retention.find_latest(before);
+        let is_previous_visible = self.output.last().is_some_and(|previous| latest >= Some(previous.timestamp));
+        // A merge of all runs must count no garbage, or it would be repeated for ever.
+        if let Some(retaining) = if is_previous_visible || !self.has_other_runs { latest } else { Some(before) } {
+            self.statistics.add_retained_rows(retaining, 1 + u64::from(kind == WriteKind::Delete));
+        }
+    }
+}
+
+/// The index of the last put or deletion.
+fn find_base(writes: &[BufferedWrite]) -> Option<usize> {
+    writes.iter().rposition(|write| write.kind != WriteKind::Delta)
+}

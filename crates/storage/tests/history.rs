@@ -1,0 +1,258 @@
+//! Reads as of a timestamp, through checkpoints, compactions, restarts and copies of the table.
+
+use std::collections::BTreeMap;
+use std::rc::Rc;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use pandofs_runtime_sim::SimulatedDisk;
+use pandofs_storage::testing::TestRuntime;
+use pandofs_storage::{
+    Database, EngineReader, HistoryTags, KeyRange, LsmEngine, LsmOptions, MemoryEngine, Retention, ScanLimit, Table,
+    WriteId, WriteKind, copy_rows_to_history, get_history_range,
+};
+use pandofs_types::ShardId;
+
+const SHARD: ShardId = ShardId(1);
+
+type Rows = BTreeMap<Bytes, Bytes>;
+
+/// A value is a counter, padded so that runs reach the sizes at which they are compacted.
+fn encode_counter(counter: u64) -> Bytes {
+    [&counter.to_be_bytes()[..], &[0; 200]].concat().into()
+}
+
+fn add_counters(_: &[u8], value: Option<&[u8]>, deltas: &[&[u8]]) -> Option<Bytes> {
+    Some(encode_counter(value.iter().chain(deltas).map(|each| u64::from_be_bytes(*each.first_chunk().unwrap())).sum()))
+}
+
+struct Node {
+    disk: SimulatedDisk,
+    runtime: Rc<TestRuntime>,
+    database: Rc<Database>,
+    table: Table,
+}
+
+impl Node {
+    fn open(disk: SimulatedDisk) -> Self {
+        let options = LsmOptions {
+            uses_compaction_threads: false,
+            history_combiner: Some(add_counters),
+            ..LsmOptions::default()
+        };
+        let runtime = TestRuntime::new();
+        let database = Database::new(runtime.clone(), Arc::new(LsmEngine::open(disk.to_shared(), &options).unwrap()));
+        let table = database.get_table(SHARD);
+        table.set_delta_combiner(add_counters);
+        Self { disk, runtime, database, table }
+    }
+
+    fn write_checkpoint(&self) {
+        self.runtime.run_to_completion(self.database.write_checkpoint()).unwrap();
+    }
+
+    fn count_history_rows(&self) -> usize {
+        self.table.scan(&get_history_range(&KeyRange::all()), ScanLimit::UNLIMITED).len()
+    }
+}
+
+fn scan_as_of(table: &Table, range: KeyRange, timestamp: u64, row_count: usize) -> Vec<(Bytes, Bytes)> {
+    let (mut rows, mut remainder) = (Vec::new(), Some(range));
+    while let Some(range) = remainder {
+        let page = table.scan_as_of(&range, timestamp, ScanLimit::with_row_count(row_count));
+        rows.extend(page.rows);
+        remainder = page.remainder;
+    }
+    rows
+}
+
+struct Random(u64);
+
+impl Random {
+    fn generate_below(&mut self, limit: u64) -> u64 {
+        self.0 = self.0.wrapping_mul(6364136223846793005).wrapping_add(1442695040888963407);
+        (self.0 >> 33) % limit
+    }
+
+    /// Some keys end in zeros, and some are prefixes of others.
+    fn generate_key(&mut self) -> Bytes {
+        let prefix = [[1, 0x10][self.generate_below(2) as usize], self.generate_below(3) as u8, 0];
+        [&prefix[..], &[7; 20][..[0, 1, 11, 12, 20][self.generate_below(5) as usize]]].concat().into()
+    }
+}
+
+/// Writes random transactions to a node, and keeps the rows after each of them.
+struct Model {
+    random: Random,
+    node: Node,
+    /// Indexed by timestamp.
+    states: Vec<Rows>,
+    /// Deltas that are recorded after those with greater timestamps.
+    delayed_deltas: Vec<(Bytes, Bytes, WriteId)>,
+    retention: Retention,
+}
+
+impl Model {
+    fn record_delayed_deltas(&mut self, predicate: impl Fn(&Bytes, u64) -> bool) {
+        for (key, delta, id) in self.delayed_deltas.extract_if(.., |(key, _, id)| predicate(key, id.timestamp)) {
+            self.node.table.record_history(&key, WriteKind::Delta, &delta, id);
+        }
+    }
+
+    fn commit_transaction(&mut self) {
+        let (mut rows, timestamp) = (self.states.last().unwrap().clone(), self.states.len() as u64);
+        for index in 0..self.random.generate_below(12) as u32 {
+            let (key, value) = (self.random.generate_key(), encode_counter(self.random.generate_below(1000)));
+            let (id, previous) = (WriteId { timestamp, index, writer: 0 }, rows.remove(&key));
+            let choice = self.random.generate_below(if key[0] == 1 { 2 } else { 2 + 20 * u64::from(key[1]) });
+            if choice >= 2 {
+                rows.insert(key.clone(), add_counters(&key, previous.as_deref(), &[&value]).unwrap());
+                self.delayed_deltas.push((key, value, id));
+                continue;
+            }
+            self.record_delayed_deltas(|delayed_key, _| *delayed_key == key);
+            let kind = [WriteKind::Delete, if previous.is_some() { WriteKind::Put } else { WriteKind::Insert }]
+                [choice as usize];
+            self.node.table.record_history(&key, kind, if choice == 0 { &[] } else { &value }, id);
+            rows.extend((choice == 1).then_some((key, value)));
+        }
+        if self.random.generate_below(4) > 0 {
+            self.record_delayed_deltas(|_, each| each == timestamp);
+        }
+        self.states.push(rows);
+    }
+
+    fn shrink_retention(&mut self) {
+        let (previous, end) = (self.retention.get_horizon(), self.states.len() as u64);
+        let [horizon, start] = [0, 1].map(|_| previous + self.random.generate_below(end - previous));
+        let released = self.random.generate_below(2 * end);
+        let ranges =
+            [0..=released.min(previous), released + 60..=previous, start..=start + self.random.generate_below(3)];
+        let ranges = ranges
+            .into_iter()
+            .enumerate()
+            .map(|(index, range)| if index < 2 { *range.start()..=range.end().saturating_sub(1) } else { range });
+        self.retention =
+            self.retention.intersect(&Retention::new(horizon, ranges.take(2 + usize::from(start % 3 == 0))));
+        self.record_delayed_deltas(|_, timestamp| timestamp <= horizon);
+        self.node.table.store_retention(&self.retention);
+    }
+
+    /// Like the installation of a Raft snapshot, which writes checkpoints while rows arrive in key order.
+    fn copy_node(&mut self) {
+        let rows = self.node.table.scan(&KeyRange::all(), ScanLimit::UNLIMITED);
+        self.node = Node::open(SimulatedDisk::new(0));
+        for (key, value) in &rows {
+            self.node.table.put(key, value);
+            if self.random.generate_below(rows.len() as u64) < 4 {
+                self.node.write_checkpoint();
+            }
+        }
+    }
+
+    fn check_reads(&mut self) {
+        let end = self.delayed_deltas.iter().map(|(_, _, id)| id.timestamp).fold(self.states.len() as u64, u64::min);
+        let (table, key) = (&self.node.table, self.random.generate_key());
+        let history = table.list_row_history(&key, 0..=end - 1, &self.retention, ScanLimit::UNLIMITED);
+        assert!(history.iter().all(|state| state.value.as_ref() == self.states[state.timestamp as usize].get(&key)));
+        for timestamp in (0..end).filter(|&timestamp| self.retention.contains(timestamp)) {
+            let expected = &self.states[timestamp as usize];
+            assert_eq!(table.get_as_of(&key, timestamp).as_ref(), expected.get(&key), "{key:?} at {timestamp}");
+            let state = history.iter().find(|state| state.timestamp <= timestamp);
+            assert_eq!(state.and_then(|state| state.value.as_ref()), expected.get(&key));
+            let range = match self.random.generate_below(3) {
+                0 => KeyRange::all(),
+                1 => KeyRange::all().start_after(&key),
+                _ => KeyRange::new(self.random.generate_key(), [&key[..], &[0]].concat()),
+            };
+            let expected = Vec::from_iter(expected.clone().into_iter().filter(|(key, _)| range.contains(key)));
+            let rows = scan_as_of(table, range.clone(), timestamp, 1 + self.random.generate_below(200) as usize);
+            let shorten = |rows: Vec<(Bytes, Bytes)>| {
+                Vec::from_iter(rows.into_iter().map(|(key, value)| (key, value.slice(6..8))))
+            };
+            assert_eq!(shorten(rows), shorten(expected), "{range:?} at {timestamp}");
+        }
+    }
+}
+
+#[test]
+fn reads_as_of_retained_timestamps_equal_the_replay() {
+    for seed in 0..60 {
+        let (node, states) = (Node::open(SimulatedDisk::new(0)), vec![Rows::new()]);
+        let mut model =
+            Model { random: Random(seed), node, states, delayed_deltas: Vec::new(), retention: Retention::default() };
+        for _ in 0..600 {
+            match model.random.generate_below(100) {
+                0 => model.copy_node(),
+                1 => {
+                    model.node.write_checkpoint();
+                    model.node = Node::open(model.node.disk.clone());
+                }
+                2..5 => {
+                    // The frozen layer still shows the rows that the engine has already filtered.
+                    let checkpoint = model.node.database.write_checkpoint();
+                    model.node.runtime.run_jobs();
+                    model.check_reads();
+                    model.node.runtime.run_to_completion(checkpoint).unwrap();
+                }
+                5..14 => model.node.write_checkpoint(),
+                // A scan leaves gaps, which later scans skip.
+                14 => drop(model.node.table.scan(&KeyRange::all(), ScanLimit::UNLIMITED)),
+                15..25 => model.shrink_retention(),
+                _ => model.commit_transaction(),
+            }
+        }
+        model.check_reads();
+    }
+}
+
+#[test]
+fn released_history_shrinks_to_one_row_for_each_live_row() {
+    let (mut node, get_key) =
+        (Node::open(SimulatedDisk::new(0)), |index: u16| [&[1][..], &index.to_be_bytes()].concat());
+    let kinds = [WriteKind::Insert, WriteKind::Delta, WriteKind::Put, WriteKind::Delta, WriteKind::Delete];
+    for (timestamp, kind) in (1..).zip(kinds) {
+        for index in 0..if kind == WriteKind::Delete { 900 } else { 1000 } {
+            node.table.record_history(
+                &get_key(index),
+                kind,
+                &encode_counter(timestamp),
+                WriteId { timestamp, ..WriteId::default() },
+            );
+        }
+        node.table.store_retention(&Retention::new(timestamp, [2..=2]));
+        node.write_checkpoint();
+    }
+    assert_eq!(node.table.get_as_of(&get_key(0), 2), Some(encode_counter(3)));
+    let states =
+        node.table.list_row_history(&get_key(0), 0..=u64::MAX, &node.table.load_retention(), ScanLimit::UNLIMITED);
+    assert_eq!(states[1].value, Some(encode_counter(7)), "the last state of a deleted row is kept with the row");
+
+    node = Node::open(node.disk.clone());
+    assert!(!node.database.has_history_garbage());
+    node.table.store_retention(&Retention::new(5, []));
+    assert!(node.database.has_history_garbage());
+    node.write_checkpoint();
+    assert_eq!(node.count_history_rows(), 100);
+    assert_eq!(node.table.get_as_of(&get_key(999), 5), Some(encode_counter(7)));
+}
+
+#[test]
+fn rows_without_history_are_copied_to_timestamp_zero_once() {
+    let (engine, runtime, tags) = (Arc::new(MemoryEngine::new()), TestRuntime::new(), HistoryTags::new(&[1, 3]));
+    let database = Database::new(runtime.clone(), engine.clone());
+    let rows = Vec::from_iter(
+        (1..=3).flat_map(|tag| (0..100).map(move |index| (Bytes::from(vec![tag, index]), encode_counter(0)))),
+    );
+    rows.iter().for_each(|(key, value)| database.get_table(SHARD).put(key, value));
+    runtime.run_to_completion(database.write_checkpoint()).unwrap();
+
+    copy_rows_to_history(&*engine, SHARD, tags, 4096).unwrap();
+    let expected = Vec::from_iter(rows.into_iter().filter(|(key, _)| key[0] != 2));
+    assert_eq!(scan_as_of(&Database::new(runtime, engine.clone()).get_table(SHARD), KeyRange::all(), 0, 64), expected);
+    assert_eq!(engine.get(SHARD, &[0xFB, 2, 0]).unwrap(), None);
+
+    // Neither a table with history nor an empty one takes a write.
+    engine.set_full(true);
+    [SHARD, ShardId(2)].into_iter().for_each(|shard| copy_rows_to_history(&*engine, shard, tags, 4096).unwrap());
+}

@@ -1,12 +1,15 @@
 //! The encoding of stored values and messages.
 //!
 //! The encoding is positional: appending an enum variant is compatible, and any other change to a serialized type
-//! needs a new version of the format that contains it.
+//! needs a new version of the format that contains it. A record can gain fields without that through [`Extensions`].
+
+mod extensions;
 
 use std::cell::{Cell, RefCell};
 use std::convert::Infallible;
 
 use bytes::Bytes;
+pub use extensions::Extensions;
 use serde::{Deserialize, Deserializer, Serialize};
 use smallvec::SmallVec;
 

@@ -30,7 +30,7 @@ pub(crate) struct HandleLeases {
 }
 
 /// Leases an open directory until it is dropped.
-pub(crate) struct DirectoryLease {
+pub struct DirectoryLease {
     inode: Inode,
     tick_count: Cell<u64>,
 }
@@ -68,7 +68,8 @@ impl Client {
         RunningOpen { client: Self { handle_ticket: Some(ticket), ..self.clone() }, number: ticket.number }
     }
 
-    pub(crate) fn lease_open_directory(&self, inode: Inode) -> Rc<DirectoryLease> {
+    /// Keeps the attributes of the directory `inode` readable after its removal.
+    pub fn lease_open_directory(&self, inode: Inode) -> Rc<DirectoryLease> {
         let lease = Rc::new(DirectoryLease { inode, tick_count: Cell::new(0) });
         self.shared.handle_leases.borrow_mut().directories.push(Rc::downgrade(&lease));
         self.start_lease_renewals();

@@ -63,6 +63,7 @@ pub use conflicts::Conflict;
 pub use dependencies::{ProcessModel, ThreadId, ThreadState, TickCounts, WaitingCall};
 pub use error::Error;
 pub use file::{File, OpenOptions};
+pub use handle_leases::DirectoryLease;
 pub use listing::Listing;
 pub use page_cache::PageCache;
 pub use pandofs_chunks::{ChunkError, Snapshot};

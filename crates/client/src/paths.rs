@@ -2,6 +2,7 @@
 
 use bytes::Bytes;
 use pandofs_protocol::Call;
+use pandofs_protocol::limits::MAX_PAGE_ENTRIES;
 
 use crate::error::expect_reply;
 use crate::{Client, Error, FileKind, Inode, NamespaceError, OpenOptions, PathComponent};
@@ -40,6 +41,18 @@ impl Client {
     /// Only root may call it.
     pub async fn guess_path(&self, directory: Inode) -> Result<Vec<PathComponent>, Error> {
         expect_reply!(self.send_call(Call::GuessPath { directory }).await?, Path)
+    }
+
+    /// For each of `directories`, a number that changes when it gets another name or parent.
+    pub async fn get_placement_stamps(&self, directories: &[Inode]) -> Result<Vec<u32>, Error> {
+        let mut stamps = Vec::new();
+        for directories in directories.chunks(MAX_PAGE_ENTRIES as usize).map(<[_]>::to_vec) {
+            stamps.extend(expect_reply!(
+                self.send_call(Call::GetPlacementStamps { directories }).await?,
+                PlacementStamps
+            )?);
+        }
+        Ok(stamps)
     }
 
     /// Like `mkdir -p`. Returns the last directory.

@@ -28,6 +28,7 @@ use crate::revalidation::Denials;
 use crate::size_lookups::SizeLookups;
 use crate::splices::Splices;
 use crate::system_call::SYSTEM_CALL_TIMEOUT;
+use crate::working_directories::WorkingDirectories;
 
 pub(crate) struct MountState {
     pub client: Client,
@@ -48,6 +49,7 @@ pub(crate) struct MountState {
     pub denials: Denials,
     pub polling: Polling,
     pub splices: Splices,
+    pub working_directories: WorkingDirectories,
     pub size_lookups: SizeLookups,
     pub system_call_reader: ProcessFileReader,
     pub recent_credentials: RecentCredentials,
@@ -71,6 +73,7 @@ impl MountState {
         page_notifications: PageNotifications,
         kernel_cache: Rc<KernelCache>,
         splices: Splices,
+        working_directories: WorkingDirectories,
         size_lookups: SizeLookups,
         flags: MountFlags,
     ) -> Rc<Self> {
@@ -90,6 +93,7 @@ impl MountState {
             denials: Denials::default(),
             polling: Polling::default(),
             splices,
+            working_directories,
             size_lookups,
             system_call_reader: ProcessFileReader::new(MAX_READER_THREAD_COUNT, SYSTEM_CALL_TIMEOUT),
             recent_credentials: RecentCredentials::default(),

@@ -34,6 +34,9 @@ pub(crate) struct RecentCredentials(RefCell<HashSet<(u32, u32)>>);
 impl Context {
     /// Makes a read that the kernel has permitted, for a request with primary credentials. `read` can run twice.
     pub async fn read_as_caller<T>(&self, read: impl AsyncFn(&Client) -> Result<T, Error>) -> Result<T, Error> {
+        if let Some(credentials) = self.mount.working_directories.find_walk_credentials(self.thread_id) {
+            return Box::pin(read(&self.client.with_credentials(credentials))).await;
+        }
         let (primary, recent) = (self.client.get_credentials(), &self.mount.recent_credentials.0);
         let tries_primary = !recent.borrow().contains(&(primary.uid, primary.gid));
         if tries_primary {
@@ -70,6 +73,13 @@ pub(crate) fn read_credentials(mut credentials: Credentials, thread_id: u32) -> 
         credentials.capabilities = Some(Box::new(Capabilities { bits, mapped_ids }));
     }
     credentials
+}
+
+/// `None` if the process has exited.
+pub(crate) fn read_process_credentials(process_id: u32) -> Option<Credentials> {
+    let status = read_process_file(&process_id.to_string(), "status");
+    let [uid, gid] = ["Uid:", "Gid:"].map(|label| list_fields(&status, label).last()?.parse().ok());
+    Some(read_credentials(Credentials::new(uid?, gid?, Vec::new()), process_id))
 }
 
 pub(crate) fn read_process_file(process: &str, name: &str) -> String {

@@ -49,6 +49,7 @@ mod system_call;
 mod threads;
 mod timeouts;
 mod walker;
+mod working_directories;
 mod xattrs;
 
 pub use control::{IncompleteEntry, LastCompleteVersion, MountControl, ReplicationError, SubtreeConflicts};

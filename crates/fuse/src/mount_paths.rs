@@ -27,6 +27,12 @@ impl MountPaths {
         }
     }
 
+    /// The current paths of the root of the mount.
+    pub fn list_mount_points(&self) -> Vec<PathBuf> {
+        let mounts = list_root_mounts().into_iter().filter(|(device, _)| Some(device) == self.device.get());
+        mounts.map(|(_, path)| path).collect()
+    }
+
     /// Runs `walk` on the initial path. If the mount has left that, tries its current paths. Returns whether `walk` succeeded.
     pub fn run_walk(&self, walk: impl Fn(&Path) -> nix::Result<()>) -> bool {
         if walk(&self.initial_path).is_ok() {

@@ -79,6 +79,20 @@ impl NodeTable {
         self.ids_by_inode.contains_key(&inode)
     }
 
+    pub fn is_empty(&self) -> bool {
+        self.nodes.is_empty()
+    }
+
+    pub fn find_location(&self, id: NodeId) -> Option<Location> {
+        self.nodes.get(&id).map(|node| node.location.clone())
+    }
+
+    /// `id` and the nodes above it in the kernel, without the root.
+    pub fn list_ancestors(&self, id: NodeId) -> impl Iterator<Item = NodeId> {
+        let ids = std::iter::successors(Some(id), |id| Some(self.nodes.get(id)?.location.0));
+        ids.take_while(|id| self.nodes.contains_key(id)).take(self.nodes.len())
+    }
+
     pub fn find_live_node(&self, location: &Location) -> Option<(NodeId, Inode)> {
         let id = *self.ids_by_location.get(location)?;
         (!self.nodes[&id].is_dead).then(|| (id, self.nodes[&id].inode))

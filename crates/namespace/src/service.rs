@@ -89,10 +89,7 @@ impl NamespaceService {
             router.runtime.spawn(service.clone().record_union_access(shard));
         }
         let is_poll = |request: &Request| {
-            matches!(
-                request.call,
-                Call::PollLease { .. } | Call::RenewLocks { .. } | Call::PollFiles(_) | Call::PollDirectoryMoves { .. }
-            )
+            matches!(request.call, Call::PollLease { .. } | Call::RenewLocks { .. } | Call::PollFiles(_))
         };
         register_shard_service_with_polls(&router, Service::Namespace, is_poll, move |request| {
             service.clone().serve_request(request).map_err(StoreError::to_route_error)
@@ -156,11 +153,7 @@ impl NamespaceService {
         }
         let is_call = !matches!(
             body.call,
-            Call::PollLease { .. }
-                | Call::WatchClaims(_)
-                | Call::PollFiles(_)
-                | Call::PollDirectoryMoves { .. }
-                | Call::WaitForLock(_)
+            Call::PollLease { .. } | Call::WatchClaims(_) | Call::PollFiles(_) | Call::WaitForLock(_)
         ) && matches!(caller.role, Role::Client { .. });
         if is_call && matches!(response, Ok(Response::Reply(_) | Response::Error(_) | Response::Leased(..))) {
             let latency = self.store.router.runtime.get_monotonic_time() - start_time;
@@ -223,12 +216,14 @@ impl NamespaceService {
             Call::LeaseNames { names, .. } if names.len() > MAX_PAGE_ENTRIES as usize => {
                 return Err(Error::InvalidArgument);
             }
+            Call::GetPlacementStamps { directories } if directories.len() > MAX_PAGE_ENTRIES as usize => {
+                return Err(Error::InvalidArgument);
+            }
             Call::LeaseNames { parent, names } => names.iter().try_for_each(|name| validate_location(parent, name))?,
             Call::Revive(revive) => {
                 let location = revive.purged.as_ref().and_then(|purged| purged.location.as_ref());
                 location.map_or(Ok(()), |location| validate_location(&location.parent, &location.name))?;
             }
-            Call::PollDirectoryMoves { .. } => return Err(Error::NotSupported),
             Call::PollFiles(_) | Call::ListBlockingHolders { .. } if shard == ShardId::TOPOLOGY => {
                 return Err(Error::WrongShard);
             }

@@ -12,7 +12,7 @@ use crate::{
     AccessMask, Acquire, AttributeChanges, ChangeToken, ClaimTicket, ClaimWatch, Claimant, CommitFiles, Credentials,
     DisplacementFilter, FileKind, FileLock, FilePoll, HandleRenewal, HandleTicket, HolderId, Inode, InodeToken,
     ListingId, Location, LockHolder, LockRegistration, LockWait, MappingClaim, NameHash, NewDelegation, NewVersion,
-    Ownership, PROTOCOL_VERSION, RequestId, Sequence, SetLocks, ShardMap, TimeUpdate, VersionId,
+    Ownership, PROTOCOL_VERSION, RequestId, SetLocks, ShardMap, TimeUpdate, VersionId,
 };
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -164,8 +164,8 @@ pub enum Call {
     WaitForLock(LockWait),
     /// `BlockingHolders`. Needs root.
     ListBlockingHolders { shard: ShardId },
-    /// `DirectoryMoves`. It waits for a move after `cursor`, for at most [`FILE_POLL_TIME`](crate::timing::FILE_POLL_TIME).
-    PollDirectoryMoves { cursor: Sequence },
+    /// `PlacementStamps`, for at most [`MAX_PAGE_ENTRIES`](crate::limits::MAX_PAGE_ENTRIES) directories.
+    GetPlacementStamps { directories: Vec<Inode> },
 }
 
 /// `open(O_CREAT)`, `mknod` and `symlink`.
@@ -435,7 +435,7 @@ impl Call {
             | Self::GuessPath { .. }
             | Self::GetParent { .. }
             | Self::ListConflicts { .. }
-            | Self::PollDirectoryMoves { .. } => ShardId::TOPOLOGY,
+            | Self::GetPlacementStamps { .. } => ShardId::TOPOLOGY,
             Self::Lookup { parent, name, .. }
             | Self::Create(Create { parent, name, .. })
             | Self::Unlink { parent, name }

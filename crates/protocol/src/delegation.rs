@@ -309,12 +309,3 @@ pub struct BlockingHolder {
     pub blocked_time: std::time::Duration,
     pub waiter_count: u32,
 }
-
-/// The directories that have got another name or parent, by a call of this site or by a merge.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct DirectoryMoves {
-    /// The cursor of the next call.
-    pub cursor: Sequence,
-    /// It can include directories that have not moved. `None` if the leader does not know all moves since the call's cursor.
-    pub directories: Option<Vec<Inode>>,
-}

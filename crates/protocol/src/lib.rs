@@ -32,8 +32,8 @@ pub use call::{
 pub use credentials::{Capabilities, Capability, Credentials, MappedIds};
 pub use delegation::{
     AccessLevel, Acquire, Acquisition, BlockingHolder, BranchTip, BufferId, CommitFiles, CommitResult, CommitTarget,
-    Delegation, DirectoryMoves, Disposition, Epoch, FileCommit, FileGrant, FilePoll, FileRecalls, FileReference,
-    FileReport, HolderId, NewDelegation, NewVersion, Recall, RecallKind, Refusal, Sequence,
+    Delegation, Disposition, Epoch, FileCommit, FileGrant, FilePoll, FileRecalls, FileReference, FileReport, HolderId,
+    NewDelegation, NewVersion, Recall, RecallKind, Refusal, Sequence,
 };
 pub use directory_times::DirectoryTimes;
 pub use error::Error;

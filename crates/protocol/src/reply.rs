@@ -7,9 +7,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::cache::LeasedValue;
 use crate::{
-    Acquisition, Attributes, BlockingHolder, ClaimRequests, ClaimSession, CommitResult, Content, DirectoryMoves,
-    DisplacementPage, Error, FileKind, FileLock, FileRecalls, Inode, InodeToken, LockOutcome, NameHash,
-    PendingFilePage, VersionId,
+    Acquisition, Attributes, BlockingHolder, ClaimRequests, ClaimSession, CommitResult, Content, DisplacementPage,
+    Error, FileKind, FileLock, FileRecalls, Inode, InodeToken, LockOutcome, NameHash, PendingFilePage, VersionId,
 };
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -78,7 +77,8 @@ pub enum Reply {
     Commits(CommitResult),
     Recalls(FileRecalls),
     BlockingHolders(Vec<BlockingHolder>),
-    DirectoryMoves(DirectoryMoves),
+    /// For each directory, a number that changes when it gets another name or parent.
+    PlacementStamps(Vec<u32>),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -103,7 +103,7 @@ impl Call {
             | Self::PollLease { .. }
             | Self::PollFiles(_)
             | Self::ListBlockingHolders { .. }
-            | Self::PollDirectoryMoves { .. }
+            | Self::GetPlacementStamps { .. }
             | Self::WatchClaims(_)
             | Self::RenewHandles(_)
             | Self::Peer { .. } => Vec::new(),

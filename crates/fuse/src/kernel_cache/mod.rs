@@ -49,6 +49,8 @@ pub(crate) struct KernelCache {
     notification_permits: Rc<NotificationPermits>,
     grants: RefCell<Grants>,
     late_replies: LateReplies,
+    /// When the last request ended.
+    last_reply_time: Cell<Duration>,
     /// The number of requests on each directory node.
     request_counts: NodeCounts,
     directory_released: Notify,
@@ -87,6 +89,7 @@ impl Drop for RequestGuard {
     fn drop(&mut self) {
         self.nodes.take().into_iter().for_each(|node| decrement_count(&self.cache.request_counts, node));
         self.cache.directory_released.notify_waiters();
+        self.cache.last_reply_time.set(self.cache.get_time());
     }
 }
 
@@ -100,6 +103,7 @@ impl KernelCache {
             notification_permits: Rc::new(NotificationPermits::new()),
             grants: RefCell::default(),
             late_replies: LateReplies::default(),
+            last_reply_time: Cell::default(),
             request_counts: RefCell::default(),
             directory_released: Notify::new(),
             barrier_counts: RefCell::default(),
@@ -112,6 +116,11 @@ impl KernelCache {
         let start_time = self.get_time();
         let generation = Cell::new(Some(self.grants.borrow_mut().pin_generation(start_time)));
         RequestGuard { cache: self.clone(), nodes: RefCell::default(), start_time, generation }
+    }
+
+    /// Whether the kernel can still have a timeout from a reply.
+    pub fn has_recent_request(&self) -> bool {
+        self.get_time() < self.last_reply_time.get() + MAX_TIMEOUT + TIMEOUT_MARGIN
     }
 
     /// Returns the timeout for `dentry`, on which the client has `lease`, in a reply to `thread_id`.

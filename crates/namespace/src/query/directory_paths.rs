@@ -84,6 +84,15 @@ impl NamespaceService {
         Ok(parent.or((directory == Inode::ROOT).then_some(directory)).ok_or(Error::StaleInode)?)
     }
 
+    /// A stamp has only the low bits of a time in nanoseconds, so it needs no permission.
+    pub(super) async fn get_placement_stamps(&self, directories: &[Inode]) -> QueryResult<Vec<u32>> {
+        self.wait_for_topology().await?;
+        let topology = self.state.topology.borrow();
+        let placements =
+            directories.iter().map(|&directory| topology.get_placement(topology.find_named_member(directory)));
+        Ok(placements.map(|placement| placement.map_or(0, |placement| placement.timestamp.base.time as u32)).collect())
+    }
+
     pub(super) async fn resolve_paths<T>(&self, resolve: impl FnOnce(&PathResolver) -> T) -> Result<T, StoreError> {
         let shards = self.store.router.layout.list_shards().skip(1);
         let ranges = [ranges::get_directory_conflicts_range, ranges::get_directory_collisions_range];

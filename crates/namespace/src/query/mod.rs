@@ -41,6 +41,9 @@ impl NamespaceService {
             Call::ListDirectory(request) => Box::pin(self.list_directory(shard, user, request)).await.map(Reply::Page),
             Call::GetPath { directory } => Box::pin(self.get_path(user, *directory)).await.map(Reply::Path),
             Call::GuessPath { directory } => Box::pin(self.guess_path(user, *directory)).await.map(Reply::Path),
+            Call::GetPlacementStamps { directories } => {
+                Box::pin(self.get_placement_stamps(directories)).await.map(Reply::PlacementStamps)
+            }
             Call::RequestToken { inode } => Box::pin(self.check_path(shard, user, *inode)).await,
             Call::GetParent { directory } => Box::pin(self.get_parent(*directory)).await.map(Reply::Parent),
             Call::ListConflicts { directory, cursor } => {

@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
+use std::sync::Arc;
 use std::time::Duration;
 
 use futures_util::future::join_all;
@@ -28,9 +29,9 @@ impl ChunkClient {
         manifest: &Manifest,
         survivors: &[SiteId],
     ) -> Result<bool, ChunkError> {
-        let mut pending = vec![Rc::from(manifest.get_root())];
+        let mut pending = vec![Arc::from(manifest.get_root())];
         while let Some(entries) = pending.pop() {
-            let entries: Rc<[_]> = entries;
+            let entries: Arc<[_]> = entries;
             let probes = entries.iter().map(|entry| self.replicas.is_chunk_absent(entry.chunk, survivors, QUORUM - 1));
             let mut results = stream::iter(probes).buffered(PROBE_CONCURRENCY);
             while let Some(is_absent) = results.next().await {

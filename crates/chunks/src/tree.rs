@@ -39,7 +39,7 @@ pub async fn find_extents(
     Ok(level)
 }
 
-fn select_overlapping<'a>(entries: &'a [Entry], range: &Range<u64>) -> &'a [Entry] {
+pub fn select_overlapping<'a>(entries: &'a [Entry], range: &Range<u64>) -> &'a [Entry] {
     let rest = &entries[entries.partition_point(|entry| entry.end <= range.start)..];
     &rest[..rest.partition_point(|entry| entry.start.max(range.start) < range.end)]
 }

@@ -68,6 +68,13 @@ impl Span {
     }
 }
 
+/// The parts of the sorted `spans` that lie within `range`.
+pub fn clip_spans(spans: &[Span], range: &Range<u64>) -> Vec<Span> {
+    let following = &spans[spans.partition_point(|span| span.range.end <= range.start)..];
+    let overlapping = following.iter().take_while(|span| span.range.start.max(range.start) < range.end);
+    overlapping.map(|span| span.clip(range)).collect()
+}
+
 /// Shrinking the file adds a hole over the removed bytes, so they read as zeros if it grows again.
 pub struct Overlay {
     size: u64,

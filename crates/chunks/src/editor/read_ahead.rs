@@ -18,7 +18,7 @@ const WINDOW_FACTOR: u64 = 4;
 /// The kernel's concurrent reads can arrive out of order, so a read within this many lengths still is sequential.
 const REORDERING_FACTOR: u64 = 4;
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct ReadAhead {
     next_offset: u64,
     sequential_bytes: u64,

@@ -4,7 +4,7 @@ use std::ops::Range;
 use std::rc::Rc;
 
 use super::FileEditor;
-use super::overlay::{Overlay, Span};
+use super::overlay::{Overlay, Span, clip_spans};
 use crate::client::Piece;
 use crate::{ChunkClient, ChunkError, Manifest};
 
@@ -19,7 +19,7 @@ pub struct Snapshot {
 
 impl FileEditor {
     pub fn take_snapshot(&self, range: &Range<u64>) -> Snapshot {
-        Snapshot::new(&self.client, self.get_base(), &self.state.borrow().overlay, range)
+        Snapshot::new(&self.client, self.get_base(), &self.state.lock().overlay, range)
     }
 }
 
@@ -37,9 +37,8 @@ impl Snapshot {
 
     pub(super) async fn list_padded_pieces(&self, range: &Range<u64>) -> Result<Vec<Piece>, ChunkError> {
         let stored = range.start..self.end.clamp(range.start, range.end);
-        let following = &self.spans[self.spans.partition_point(|span| span.range.end <= stored.start)..];
-        let spans = following.iter().take_while(|span| span.range.start < stored.end).map(|span| span.clip(&stored));
-        let mut pieces = list_pieces(&self.client, &self.base, spans.collect(), stored.clone()).await?;
+        let mut pieces =
+            list_pieces(&self.client, &self.base, clip_spans(&self.spans, &stored), stored.clone()).await?;
         pieces.extend((stored.end < range.end).then(|| Piece::Zeros { length: (range.end - stored.end) as usize }));
         Ok(pieces)
     }

@@ -4,12 +4,13 @@
 //! buffer is *sealed*: hashed and uploaded. Its bytes stay in memory until it is durable, so a failed upload can be
 //! repeated.
 
-use std::cell::RefCell;
 use std::mem;
 use std::ops::Range;
-use std::rc::{Rc, Weak};
+use std::rc::Rc;
+use std::sync::{Arc, Weak};
 
 use bytes::Bytes;
+use parking_lot::Mutex;
 
 use crate::chunk::ChunkId;
 use crate::client::Piece;
@@ -26,16 +27,16 @@ enum State {
     Durable(ChunkId, ChunkEpochs),
 }
 
-pub struct StagedChunk(RefCell<State>);
+pub struct StagedChunk(Mutex<State>);
 
 impl StagedChunk {
     pub fn is_uploading(&self) -> bool {
-        matches!(*self.0.borrow(), State::Uploading(..))
+        matches!(*self.0.lock(), State::Uploading(..))
     }
 
     /// The chunk and the epochs of its upload, once it is sealed.
     pub fn get_upload(&self) -> Option<(Subtree, ChunkEpochs)> {
-        let (chunk, epochs) = match &*self.0.borrow() {
+        let (chunk, epochs) = match &*self.0.lock() {
             State::Open(_) => return None,
             State::Uploading(message, _) | State::Failed(message, _) => (message.chunk, message.get_epochs()),
             State::Durable(chunk, epochs) => (*chunk, *epochs),
@@ -44,7 +45,7 @@ impl StagedChunk {
     }
 
     pub fn get_piece(&self, range: Range<usize>) -> Piece {
-        match &*self.0.borrow() {
+        match &*self.0.lock() {
             State::Open(buffer) => Piece::Memory(Bytes::copy_from_slice(&buffer[PUT_HEADER_BYTES..][range])),
             State::Uploading(message, _) | State::Failed(message, _) => Piece::Memory(message.get_data().slice(range)),
             State::Durable(chunk, _) => Piece::Stored { chunk: *chunk, range },
@@ -52,8 +53,9 @@ impl StagedChunk {
     }
 
     /// Seals the chunk if it is open, and repeats its upload if that has failed.
-    pub fn start_upload(self: &Rc<Self>, client: &Rc<ChunkClient>) -> ChunkId {
-        let message = match &mut *self.0.borrow_mut() {
+    pub fn start_upload(self: &Arc<Self>, client: &Rc<ChunkClient>) -> ChunkId {
+        let mut state = self.0.lock();
+        let message = match &mut *state {
             State::Open(buffer) => {
                 let epochs = client.get_epochs();
                 PutMessage::from_buffer(mem::take(buffer), epochs.added, epochs.placement)
@@ -63,17 +65,16 @@ impl StagedChunk {
         };
         let (staged, retained, chunk, epochs) = (self.clone(), message.clone(), message.chunk, message.get_epochs());
         let upload = client.start_upload(message.clone(), move |result| {
-            staged.0.replace(
-                result.map_or_else(|error| State::Failed(retained, error), |()| State::Durable(chunk, epochs)),
-            );
+            *staged.0.lock() =
+                result.map_or_else(|error| State::Failed(retained, error), |()| State::Durable(chunk, epochs));
         });
-        self.0.replace(State::Uploading(message, upload));
+        *state = State::Uploading(message, upload);
         chunk
     }
 
     /// The result of the latest upload.
     pub async fn wait_for_upload(&self) -> Result<(), ChunkError> {
-        let upload = match &*self.0.borrow() {
+        let upload = match &*self.0.lock() {
             State::Open(_) => unreachable!("chunk is not sealed"),
             State::Uploading(_, upload) => upload.clone(),
             State::Failed(_, error) => return Err(*error),
@@ -86,7 +87,7 @@ impl StagedChunk {
 /// A position in a staged chunk.
 #[derive(Clone)]
 pub struct StagedBytes {
-    pub chunk: Rc<StagedChunk>,
+    pub chunk: Arc<StagedChunk>,
     pub offset: usize,
 }
 
@@ -102,7 +103,7 @@ impl StagedBytes {
 
     /// Whether `next` is the position `byte_count` bytes after this one.
     pub fn is_followed_by(&self, byte_count: u64, next: &Self) -> bool {
-        Rc::ptr_eq(&self.chunk, &next.chunk) && self.offset + byte_count as usize == next.offset
+        Arc::ptr_eq(&self.chunk, &next.chunk) && self.offset + byte_count as usize == next.offset
     }
 }
 
@@ -119,18 +120,18 @@ impl Staging {
             .as_ref()
             .and_then(|chunk| chunk.get_upload())
             .is_some_and(|(subtree, _)| subtree.chunk.get_length() == capacity);
-        let chunk = newest.filter(|chunk| matches!(*chunk.0.borrow(), State::Open(_))).unwrap_or_else(|| {
+        let chunk = newest.filter(|chunk| matches!(*chunk.0.lock(), State::Open(_))).unwrap_or_else(|| {
             let mut buffer = Vec::with_capacity(
                 PUT_HEADER_BYTES + if follows_full_chunk { capacity } else { data.len().min(capacity) },
             );
             buffer.resize(PUT_HEADER_BYTES, 0);
-            let chunk = Rc::new(StagedChunk(RefCell::new(State::Open(buffer))));
-            self.0.retain(|old| old.upgrade().is_some_and(|old| !matches!(*old.0.borrow(), State::Durable(..))));
-            self.0.push(Rc::downgrade(&chunk));
+            let chunk = Arc::new(StagedChunk(Mutex::new(State::Open(buffer))));
+            self.0.retain(|old| old.upgrade().is_some_and(|old| !matches!(*old.0.lock(), State::Durable(..))));
+            self.0.push(Arc::downgrade(&chunk));
             chunk
         });
         let (offset, length) = {
-            let State::Open(buffer) = &mut *chunk.0.borrow_mut() else { unreachable!("chunk is open") };
+            let State::Open(buffer) = &mut *chunk.0.lock() else { unreachable!("chunk is open") };
             let offset = buffer.len() - PUT_HEADER_BYTES;
             let length = data.len().min(capacity - offset);
             buffer.extend_from_slice(&data[..length]);
@@ -142,7 +143,18 @@ impl Staging {
         (StagedBytes { chunk, offset }, length)
     }
 
-    pub fn list_failed_chunks(&self) -> Vec<Rc<StagedChunk>> {
-        self.0.iter().filter_map(Weak::upgrade).filter(|chunk| matches!(*chunk.0.borrow(), State::Failed(..))).collect()
+    /// Copies `data` if the open chunk still has space after it, so that no upload must start, and no upload has failed.
+    pub fn try_stage_bytes(&self, data: &[u8], capacity: usize) -> Option<StagedBytes> {
+        let chunk = self.0.last()?.upgrade().filter(|_| self.list_failed_chunks().is_empty())?;
+        let State::Open(buffer) = &mut *chunk.0.lock() else { return None };
+        let offset = buffer.len() - PUT_HEADER_BYTES;
+        (offset + data.len() < capacity).then(|| {
+            buffer.extend_from_slice(data);
+            StagedBytes { chunk: chunk.clone(), offset }
+        })
+    }
+
+    pub fn list_failed_chunks(&self) -> Vec<Arc<StagedChunk>> {
+        self.0.iter().filter_map(Weak::upgrade).filter(|chunk| matches!(*chunk.0.lock(), State::Failed(..))).collect()
     }
 }

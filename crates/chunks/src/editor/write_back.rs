@@ -23,7 +23,7 @@ impl FileEditor {
     }
 
     pub fn has_write_back(&self) -> bool {
-        self.state.borrow().overlay.has_write_back
+        self.state.lock().overlay.has_write_back
     }
 
     /// Like [`Self::rebase`], but write-backs replace only the bytes that they had changed. No edit may be made meanwhile.
@@ -40,7 +40,7 @@ impl FileEditor {
             handle_conflict.await?;
         }
         self.rebase(base);
-        corrections.into_iter().for_each(|edit| self.state.borrow_mut().add_edit(edit));
+        corrections.into_iter().for_each(|edit| self.state.lock().add_edit(edit));
         Ok(())
     }
 
@@ -60,12 +60,7 @@ impl FileEditor {
                     has_conflict = true;
                     merge_bytes(&mut merged, &old, &new);
                     self.wait_for_capacity().await?;
-                    corrections.extend(self.state.borrow_mut().stage_edits(
-                        &self.client,
-                        Some(range.start),
-                        &merged,
-                        true,
-                    ));
+                    corrections.extend(self.state.lock().stage_edits(&self.client, Some(range.start), &merged, true));
                 }
             }
         }
@@ -74,7 +69,7 @@ impl FileEditor {
 
     /// `base` with the edits that are not write-backs.
     fn replay_other_edits(&self, base: Manifest) -> Snapshot {
-        let edits = &self.state.borrow().edits;
+        let edits = &self.state.lock().edits;
         let other_edits = edits.iter().filter(|edit| !matches!(edit, Edit::Write { is_write_back: true, .. }));
         let overlay = Overlay::new(base.get_size(), other_edits);
         Snapshot::new(&self.client, base, &overlay, &WHOLE_FILE)
@@ -82,7 +77,7 @@ impl FileEditor {
 
     /// The ranges of `base` that write-backs would replace.
     fn list_write_back_ranges(&self, base: &Manifest) -> Vec<Range<u64>> {
-        let mut spans = Overlay::new(base.get_size(), &self.state.borrow().edits).list_spans(&WHOLE_FILE);
+        let mut spans = Overlay::new(base.get_size(), &self.state.lock().edits).list_spans(&WHOLE_FILE);
         spans.retain(|span| span.is_write_back);
         let runs = spans.chunk_by(|first, second| first.range.end == second.range.start);
         runs.map(|run| run[0].range.start..run[run.len() - 1].range.end).collect()

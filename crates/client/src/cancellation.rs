@@ -52,9 +52,13 @@ impl Client {
 
     /// Runs `wait`, which has no effect and may be dropped, until a cancellation.
     pub(crate) async fn wait_for_data<T>(&self, wait: impl Future<Output = Result<T, ChunkError>>) -> Result<T, Error> {
-        let Some(cancellation) = self.shared.cancellation.borrow().clone() else { return Ok(wait.await?) };
+        Ok(self.wait_cancellably(wait).await??)
+    }
+
+    pub(crate) async fn wait_cancellably<T>(&self, wait: impl Future<Output = T>) -> Result<T, Error> {
+        let Some(cancellation) = self.shared.cancellation.borrow().clone() else { return Ok(wait.await) };
         match select(pin!(wait), pin!(cancellation.0.subscribe().wait_for(|state| *state == State::Cancelled))).await {
-            Either::Left((result, _)) => Ok(result?),
+            Either::Left((output, _)) => Ok(output),
             Either::Right(_) => Err(Error::Cancelled),
         }
     }

@@ -15,6 +15,7 @@ use crate::file_table::FileTable;
 use crate::handle_leases::HandleLeases;
 use crate::hints::InodeCache;
 use crate::mapping_claim::Claims;
+use crate::open_file::{Barrier, OpenFiles};
 use crate::{Cancellation, Credentials, Error, Inode};
 
 const DIRECTORY_CACHE_GENERATION_SIZE: usize = 16_384;
@@ -33,6 +34,7 @@ pub(crate) struct Shared {
     pub connection: Connection,
     pub chunks: Rc<ChunkClient>,
     pub files: Rc<FileTable>,
+    pub open_files: Rc<OpenFiles>,
     pub process_model: OnceCell<Box<dyn ProcessModel>>,
     /// That of the task which is being polled.
     pub cancellation: RefCell<Option<Cancellation>>,
@@ -47,8 +49,10 @@ impl Client {
     /// Sends nothing: connections are opened by the first call that needs them.
     pub fn new(router: Rc<ShardRouter>, site: SiteId, credentials: Credentials) -> Self {
         let (runtime, network, layout) = (router.runtime.clone(), router.network.clone(), router.layout.clone());
+        let connection = Connection::new(router, site);
         let shared = Shared {
-            connection: Connection::new(router, site),
+            open_files: Rc::new(OpenFiles::new(connection.file_clock.clone(), runtime.get_wall_time())),
+            connection,
             chunks: ChunkClient::new(runtime, network, layout, site, ChunkOptions::default()),
             files: Rc::default(),
             process_model: OnceCell::new(),
@@ -59,8 +63,11 @@ impl Client {
             move_count: Cell::new(0),
         };
         shared.chunks.set_outage_detector(shared.connection.outage_detector.clone());
-        let files = shared.files.clone();
-        shared.connection.tokens.add_use_check(move |inode| files.get_state(inode).is_some());
+        let (files, open_files) = (shared.files.clone(), shared.open_files.clone());
+        shared
+            .connection
+            .tokens
+            .add_use_check(move |inode| files.get_state(inode).is_some() || open_files.is_open(inode));
         Self { shared: Rc::new(shared), credentials, handle_ticket: None, thread: ThreadId::UNKNOWN }
     }
 
@@ -116,6 +123,12 @@ impl Client {
                 _ => Trigger::Call,
             };
             self.commit_earlier_edits(trigger).await?;
+            let barrier = Barrier::for_change((trigger != Trigger::Removal).then_some(self.credentials.uid));
+            self.wait_for_barrier(barrier).await.map_err(|error| match error {
+                // The change itself has not been sent.
+                Error::OutcomeUnknown { shard } => Error::Unavailable { shard },
+                error => error,
+            })?;
             self.start_effect()?;
         }
         let mut call = PendingCall::new(self.credentials.clone(), call);

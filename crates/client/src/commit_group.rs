@@ -93,7 +93,7 @@ impl Client {
             // A merge can have given the file a name again.
             self.check_location(&Rc::downgrade(state)).await?;
         }
-        self.wait_for_barrier(trigger, Some(state)).await?;
+        self.wait_for_dependencies(trigger, Some(state)).await?;
         state.check_not_fenced()?;
         if state.is_private.get() && state.editor.needs_commit() {
             // No version is needed, but the edits must not accumulate in memory.
@@ -112,14 +112,14 @@ impl Client {
 
     /// Saves the edits on which a change depends that this thread is about to make.
     pub(crate) async fn commit_earlier_edits(&self, trigger: Trigger) -> Result<(), Error> {
-        self.wait_for_barrier(trigger, None).await.map_err(|error| match error {
+        self.wait_for_dependencies(trigger, None).await.map_err(|error| match error {
             // The change itself has not been sent.
             Error::OutcomeUnknown { shard } => Error::Unavailable { shard },
             error => error,
         })
     }
 
-    async fn wait_for_barrier(&self, trigger: Trigger, target: Option<&Rc<FileState>>) -> Result<(), Error> {
+    async fn wait_for_dependencies(&self, trigger: Trigger, target: Option<&Rc<FileState>>) -> Result<(), Error> {
         if let Some(model) = self.shared.process_model.get().filter(|_| trigger != Trigger::Edit) {
             model.write_back_mappings(self.thread, target.map(|state| state.id)).await;
         }

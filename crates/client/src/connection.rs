@@ -5,12 +5,13 @@
 
 use std::cell::{Cell, OnceCell, RefCell};
 use std::rc::Rc;
+use std::sync::Arc;
 use std::time::Duration;
 
 use pandofs_protocol::cache::LeasedValue;
 use pandofs_protocol::{
-    Call, ClaimSession, ClaimTicket, Claimant, HandleTicket, LOCK_LEASE, Redirect, Reply, Request, Response, ShardMap,
-    is_directory_inode,
+    Call, ClaimSession, ClaimTicket, Claimant, HandleTicket, HolderId, LOCK_LEASE, Redirect, Reply, Request, Response,
+    ShardMap, is_directory_inode,
 };
 use pandofs_runtime::{SharedRuntime, probe};
 use pandofs_transport::{OutageDetector, REPLICA_COUNT, RouteError, Service, ShardId, ShardRouter, SiteId, Target};
@@ -18,6 +19,7 @@ use pandofs_transport::{OutageDetector, REPLICA_COUNT, RouteError, Service, Shar
 use crate::cache::{Cache, Mutation};
 use crate::call_permits::CallPermits;
 use crate::clock_recovery::ClockRecovery;
+use crate::file_clock::FileClock;
 use crate::hints::InodeCache;
 use crate::receipts::ReceiptTable;
 use crate::slots::{Slot, SlotPool};
@@ -28,7 +30,7 @@ pub(crate) const CALL_TIMEOUT: Duration = Duration::from_secs(12);
 /// After this time without a reply, the leader is assumed to be paused or cut off, and another replica is asked.
 pub(crate) const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(1);
 const CLAIMANT_POLL_INTERVAL: Duration = Duration::from_millis(100);
-const MAX_RETRY_DELAY: Duration = Duration::from_millis(40);
+pub(crate) const MAX_RETRY_DELAY: Duration = Duration::from_millis(40);
 /// A rename can be redirected for each of its two parents, lack their tokens, and then go to the topology shard.
 const MAX_REDIRECT_COUNT: usize = 10;
 /// A successor can have been deleted in turn. Each one costs a round trip.
@@ -99,6 +101,8 @@ pub(crate) struct Connection {
     pub cache: OnceCell<Rc<Cache>>,
     pub outage_detector: Rc<OutageDetector>,
     pub tokens: TokenTable,
+    pub holder: Cell<HolderId>,
+    pub file_clock: Arc<FileClock>,
     receipts: ReceiptTable,
     slots: Rc<SlotPool>,
     permits: CallPermits,
@@ -113,12 +117,15 @@ pub(crate) struct Connection {
 impl Connection {
     pub fn new(router: Rc<ShardRouter>, site: SiteId) -> Self {
         router.use_forwarders();
+        let (runtime, client_id) = (&router.runtime, router.runtime.generate_random());
         Self {
             site,
             cache: OnceCell::new(),
             tokens: TokenTable::default(),
             receipts: ReceiptTable::default(),
-            slots: SlotPool::new(router.runtime.generate_random()),
+            slots: SlotPool::new(client_id),
+            holder: Cell::new(HolderId(client_id)),
+            file_clock: Arc::new(FileClock::new(runtime.get_wall_time(), runtime.get_monotonic_time())),
             permits: CallPermits::new(MAX_CONCURRENT_CALLS),
             split_directories: RefCell::new(InodeCache::new(SPLIT_CACHE_GENERATION_SIZE)),
             outage_detector: OutageDetector::new(router.runtime.clone()),
@@ -261,6 +268,7 @@ impl Connection {
 
     async fn deliver_call(&self, call: &mut PendingCall) -> Result<Reply, Error> {
         let mut shard = self.select_shard(call);
+        call.request.holder = Some(self.holder.get());
         tracing::trace!(call = ?call.request.call, "sending a call");
         let Some((_permit, start)) = self.permits.acquire_permit(self.get_runtime()).await else {
             return Err(call.create_timeout_error(shard));

@@ -20,6 +20,12 @@ pub enum Error {
     Contended,
     #[error("the handle has not read the version that another handle of this client is using; the call had no effect")]
     OtherVersionInUse,
+    #[error(
+        "the handle has neither a lock nor has it read the version of another site that it shows; open the file again"
+    )]
+    OutdatedHandle,
+    #[error("another client has taken over the file before this one had saved its edits; open the file again")]
+    Fenced,
     #[error("the call was cancelled, and had no effect")]
     Cancelled,
     #[error("another owner holds a conflicting lock")]
@@ -33,6 +39,10 @@ pub enum Error {
 }
 
 impl Error {
+    pub(crate) fn is_outage(self) -> bool {
+        matches!(self, Self::Unavailable { .. } | Self::OutcomeUnknown { .. })
+    }
+
     /// Whether an inode, or a directory on the way to it, does not exist.
     pub fn is_not_found(self) -> bool {
         matches!(self, Self::Namespace(NamespaceError::NotFound | NamespaceError::StaleInode))

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::rc::{Rc, Weak};
 use std::time::Duration;
 
-use futures_util::future::join_all;
+use futures_util::future::{join, join_all};
 use pandofs_protocol::{Call, HANDLE_LEASE_TIME, HANDLE_RENEWAL_INTERVAL, HandleRenewal, HandleTicket, ShardMap};
 use pandofs_transport::ShardId;
 
@@ -96,7 +96,10 @@ impl Client {
     pub async fn release_handle_leases(&self) {
         let shards = Vec::from_iter(self.shared.handle_leases.borrow().shards.keys().copied());
         let releases = shards.into_iter().map(|shard| self.start_renewal(shard, BTreeSet::new()));
-        let _ = self.get_runtime().run_with_timeout(HANDLE_RENEWAL_INTERVAL, join_all(releases)).await;
+        let _ = self
+            .get_runtime()
+            .run_with_timeout(HANDLE_RENEWAL_INTERVAL, join(join_all(releases), self.release_closed_files()))
+            .await;
     }
 
     pub(crate) fn get_home_shard(&self, inode: Inode) -> ShardId {
@@ -120,9 +123,10 @@ impl Client {
         loop {
             self.get_runtime().sleep(TICK_INTERVAL).await;
             let states = self.shared.files.list_all_states();
+            let buffers = self.shared.open_files.advance_ticks(|count| count % LOCATION_TICK_COUNT == FIRST_CHECK_TICK);
             let directories = self.advance_directory_leases();
             let is_idle = |leases: &HandleLeases| leases.shards.is_empty() && leases.directories.is_empty();
-            if states.is_empty() && is_idle(&self.shared.handle_leases.borrow()) {
+            if states.is_empty() && buffers.is_empty() && is_idle(&self.shared.handle_leases.borrow()) {
                 self.shared.handle_leases.borrow_mut().has_task = false;
                 return;
             }
@@ -151,6 +155,11 @@ impl Client {
                 if tick_count % LOCATION_TICK_COUNT == FIRST_CHECK_TICK && state.writer_count.get() > 0 {
                     self.start_location_check(&state);
                 }
+            }
+            for (tick_count, inode, locked_inodes) in buffers {
+                let shard = self.get_home_shard(inode);
+                open_inodes.entry(shard).or_default().extend(locked_inodes.into_iter().chain([inode]));
+                due_shards.extend((tick_count >= FIRST_CHECK_TICK && lacks_lease(shard, inode)).then_some(shard));
             }
             due_shards.retain(|shard| leases.shards.get(shard).is_none_or(|entry| !entry.is_renewing));
             drop(leases);

@@ -10,7 +10,9 @@
 use bytes::Bytes;
 use pandofs_protocol::cache::{CacheRequest, LeasedValue, get_access_key, get_inode_key, get_name_key};
 use pandofs_protocol::limits::{MAX_PAGE_ENTRIES, MAX_WRITER_KEY_COUNT};
-use pandofs_protocol::{Call, Commit, CommitOutcome, Content, Create, GroupOutcome, Rename, Reply, is_directory_inode};
+use pandofs_protocol::{
+    Call, CommitOutcome, CommitResult, Content, Create, GroupOutcome, NewContent, Rename, Reply, is_directory_inode,
+};
 use pandofs_transport::ShardId;
 use pandofs_types::{LeaseKey, LeaseWriter};
 
@@ -86,6 +88,10 @@ impl<'a> Mutation<'a> {
                     .take(MAX_WRITER_KEY_COUNT)
                     .for_each(|(_, commit)| mutation.expect_inode_change(commit.inode));
             }
+            Call::CommitFiles(commit) => {
+                let files = commit.files.iter().take(MAX_WRITER_KEY_COUNT).filter(|file| file.version.is_some());
+                files.for_each(|file| mutation.expect_inode_change(file.file.inode));
+            }
             Call::SetLocks(request) => mutation.expect_inode_change(request.inode),
             _ => {}
         }
@@ -94,6 +100,7 @@ impl<'a> Mutation<'a> {
         mutation.keys.sort();
         mutation.keys.dedup();
         mutation.keys.iter().for_each(|&key| cache.changes.borrow_mut().start_mutation(key));
+        mutation.keys.iter().for_each(|&key| cache.open_files.end_attribute_leases(key));
         mutation
     }
 
@@ -218,11 +225,18 @@ impl<'a> Mutation<'a> {
                 self.set_access(attributes);
             }
             (Call::Commit(commit), Reply::Commit(CommitOutcome::Committed(attributes))) => {
-                self.apply_commit(commit, attributes)?
+                self.apply_commit(commit.inode, &commit.content, attributes)?
             }
             (Call::CommitGroup(commits), Reply::CommitGroup(GroupOutcome::Committed(files))) => {
                 for ((_, commit), attributes) in commits.iter().zip(files).take(MAX_WRITER_KEY_COUNT) {
-                    self.apply_commit(commit, attributes)?;
+                    self.apply_commit(commit.inode, &commit.content, attributes)?;
+                }
+            }
+            (Call::CommitFiles(commit), Reply::Commits(CommitResult::Committed(results))) => {
+                for (file, attributes) in commit.files.iter().zip(results).take(MAX_WRITER_KEY_COUNT) {
+                    if let Some(version) = &file.version {
+                        self.apply_commit(file.file.inode, &version.content, attributes.as_ref()?)?;
+                    }
                 }
             }
             (Call::SetLocks(_), Reply::Locks(_)) => {}
@@ -231,10 +245,9 @@ impl<'a> Mutation<'a> {
         Some(())
     }
 
-    fn apply_commit(&self, commit: &Commit, attributes: &Attributes) -> Option<()> {
-        let content =
-            Content { version: attributes.version?, manifest: commit.content.manifest.clone(), is_copy: false };
-        (attributes.inode == commit.inode).then(|| self.set_attributes(*attributes, Some(content)))
+    fn apply_commit(&self, inode: Inode, content: &NewContent, attributes: &Attributes) -> Option<()> {
+        let content = Content { version: attributes.version?, manifest: content.manifest.clone(), is_copy: false };
+        (attributes.inode == inode).then(|| self.set_attributes(*attributes, Some(content)))
     }
 
     fn move_entry(&self, Rename { source_parent, source_name, target_parent, target_name, .. }: &Rename) -> Option<()> {

@@ -161,7 +161,8 @@ impl Cache {
             probe!("client.value_recalled" if value.is_some());
             drop(value);
         }
-        join_all(keys.iter().filter_map(|&key| (self.recall_handler)(key))).await;
+        let start_drops = |&key: &LeaseKey| [self.open_files.serve_lease_recall(key), (self.recall_handler)(key)];
+        join_all(keys.iter().flat_map(start_drops).flatten()).await;
     }
 
     /// `None` if no leader has replied.

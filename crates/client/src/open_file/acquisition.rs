@@ -1,0 +1,167 @@
+//! Obtains levels from the leader. Each acquisition runs as a task, which its callers share and may stop waiting for.
+
+use std::rc::Rc;
+use std::time::Duration;
+
+use futures_util::FutureExt;
+use pandofs_protocol::{AccessLevel, Acquire, Acquisition, Call, FileGrant, FileReference, FileReport};
+use pandofs_runtime::probe;
+
+use super::buffer::{Activity, ActivityGuard, Buffer, SharedTask};
+use super::state::{AccessEvent, Level};
+use crate::connection::CALL_TIMEOUT;
+use crate::error::expect_reply;
+use crate::{AccessMask, Client, Error};
+
+/// The user of a call on an open file, and the access of their handle.
+#[derive(Clone)]
+pub(super) struct Caller {
+    pub client: Client,
+    pub mask: AccessMask,
+}
+
+impl Caller {
+    pub fn create_request(&self, file: FileReference, level: AccessLevel) -> Acquire {
+        Acquire {
+            file,
+            level,
+            ticket: self.client.shared.open_files.allocate_ticket(),
+            mask: self.mask,
+            is_open: true,
+            may_queue: true,
+            epoch: None,
+            lease_holder: self.client.shared.connection.cache.get().map(|cache| cache.get_holder()),
+            lock_holder: None,
+        }
+    }
+
+    /// Repeats `request` while it is queued and `is_awaited` holds. Returns the grant and the time of the last attempt, or
+    /// `None` if the epoch of `request` has ended.
+    pub async fn wait_for_grant(
+        &self,
+        request: Acquire,
+        is_awaited: impl Fn() -> bool,
+    ) -> Result<Option<(FileGrant, Duration)>, Error> {
+        let (client, inode) = (&self.client, request.file.inode);
+        let (runtime, session) = (client.get_runtime(), client.get_session(client.get_home_shard(inode)));
+        let (mut last_epoch, mut advanced_at) = (None, runtime.get_monotonic_time());
+        session.start_watch(client, request.file.buffer);
+        let error = loop {
+            let sent_at = runtime.get_monotonic_time();
+            match expect_reply!(client.send_call(Call::Acquire(request)).await?, Acquisition)? {
+                Acquisition::Granted(grant) => return Ok(Some((*grant, sent_at))),
+                Acquisition::Fenced => return Ok(None),
+                Acquisition::Queued { .. } if !is_awaited() => break Error::Cancelled,
+                Acquisition::Queued { blocking_epoch } if blocking_epoch != last_epoch => {
+                    (last_epoch, advanced_at) = (blocking_epoch, sent_at)
+                }
+                Acquisition::Queued { .. } if sent_at > advanced_at + client.get_timeouts().queue => {
+                    break Error::Contended;
+                }
+                Acquisition::Queued { .. } => {}
+            }
+        };
+        session.send_report(client, FileReport::Cancel { inode, ticket: request.ticket });
+        Err(error)
+    }
+}
+
+impl Buffer {
+    /// Returns when the buffer can serve a call that needs `level`. Recalls wait briefly for the result to be dropped.
+    pub async fn wait_for_level(self: &Rc<Self>, caller: &Caller, level: Level) -> Result<ActivityGuard, Error> {
+        let waiter = self.start_activity(Activity::Waiter(level));
+        loop {
+            self.wait_for_resumption(&caller.client, level).await?;
+            if self.get_level() >= level {
+                return Ok(waiter);
+            }
+            match caller.client.wait_cancellably(self.start_acquisition(caller, level)).await? {
+                // The task has ended because its earlier callers had gone.
+                Err(Error::Cancelled) => {}
+                result => result?,
+            }
+        }
+    }
+
+    /// Waits for the end of a suspension. A call that needs a level also waits for the outcome of a return.
+    pub async fn wait_for_resumption(&self, client: &Client, level: Level) -> Result<(), Error> {
+        let wait = self.wait_until(|| {
+            let state = self.lock_state();
+            state.check_not_fenced().is_err()
+                || !state.is_suspended() && (level == Level::None || !state.access.is_returning())
+        });
+        let result = client.wait_cancellably(client.get_runtime().run_with_timeout(CALL_TIMEOUT, wait)).await?;
+        result.map_err(|_| Error::Unavailable { shard: client.get_home_shard(self.get_inode()) })?;
+        self.check_not_fenced()
+    }
+
+    /// Joins the running acquisition, which can be for a lower level, or starts one.
+    pub fn start_acquisition(self: &Rc<Self>, caller: &Caller, level: Level) -> SharedTask {
+        let index = usize::from(level >= Level::Write);
+        let create_task = || {
+            let (buffer, caller, activity) = (self.clone(), caller.clone(), self.start_activity(Activity::Other));
+            let task = self.client.run_detached(async move {
+                let result = match level {
+                    Level::None | Level::Read => buffer.fetch_version(&caller, AccessLevel::Read, None).await,
+                    Level::Write => buffer.acquire_delegation(&caller, AccessLevel::Write).await,
+                    Level::Map => buffer.acquire_delegation(&caller, AccessLevel::Map).await,
+                };
+                drop((buffer.acquisitions[index].take(), activity));
+                result
+            });
+            task.boxed_local().shared()
+        };
+        self.acquisitions[index].borrow_mut().get_or_insert_with(create_task).clone()
+    }
+
+    pub fn is_acquiring(&self) -> bool {
+        self.acquisitions.iter().any(|task| task.borrow().is_some())
+    }
+
+    /// Asks the leader whether the buffer still has its delegation, which clears the idle mark. Without one, it acquires one.
+    pub fn start_confirmation(self: &Rc<Self>) -> SharedTask {
+        self.start_acquisition(
+            &Caller { client: self.get_writer(), mask: AccessMask::WRITE },
+            self.get_level().max(Level::Write),
+        )
+    }
+
+    /// The buffer can lack `level` afterwards, if a recall has overtaken the grant.
+    async fn acquire_delegation(self: &Rc<Self>, caller: &Caller, level: AccessLevel) -> Result<(), Error> {
+        let is_awaited = || {
+            self.is_savable()
+                || self.has_activity(|activity| matches!(activity, Activity::Waiter(Level::Write | Level::Map)))
+        };
+        loop {
+            self.wait_until(|| !self.lock_state().access.is_returning()).await;
+            self.check_not_fenced()?;
+            let (epoch, change_count) = (self.get_epoch(), self.base_change_count.get());
+            let lock_holder = self.get_locks().get_registration().map(|registration| registration.holder);
+            let request = Acquire { epoch, lock_holder, ..caller.create_request(self.get_reference(), level) };
+            match caller.wait_for_grant(request, is_awaited).await.inspect_err(|&error| self.observe_error(error))? {
+                _ if self.get_epoch() != epoch => return Ok(()),
+                None => {
+                    self.lose_delegation();
+                    return self.check_not_fenced();
+                }
+                // No other buffer has committed during the epoch, so the base is still the tip.
+                Some((grant, sent_at)) if epoch.is_some() => return self.accept_grant(&grant, sent_at),
+                Some((grant, sent_at)) => match self.adopt_versions(&grant, change_count, None).await {
+                    Ok(true) => return self.accept_grant(&grant, sent_at),
+                    Ok(false) => probe!("client.grant_outdated"),
+                    Err(error) => return self.accept_grant(&grant, sent_at).and(Err(error)),
+                },
+            }
+        }
+    }
+
+    /// Call once the buffer shows the version of `grant`.
+    pub fn accept_grant(self: &Rc<Self>, grant: &FileGrant, sent_at: Duration) -> Result<(), Error> {
+        let &FileGrant { level, sequence, delegation, session, .. } = grant;
+        self.watch_session.update(|known| known.max(Some(session)));
+        self.ensure_watch();
+        self.handle_access_event(AccessEvent::Granted { level, sequence, delegation, sent_at });
+        self.schedule_idle_return();
+        self.check_not_fenced()
+    }
+}

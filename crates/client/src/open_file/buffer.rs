@@ -1,0 +1,262 @@
+//! A buffer: its state and its content, and what the tasks that drive them wait for.
+
+use std::cell::{Cell, RefCell};
+use std::rc::{Rc, Weak};
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures_util::future::{Shared, join_all};
+use pandofs_chunks::{FileEditor, Manifest};
+use pandofs_protocol::{BufferId, Content, Epoch, FileReference, OpenFile, Sequence};
+use pandofs_runtime::LocalBoxFuture;
+use parking_lot::MutexGuard;
+use tokio::sync::{Mutex, Notify};
+
+use super::acquisition::Caller;
+use super::location::Origin;
+use super::lock_table::LockGroup;
+use super::shared_file::SharedBuffer;
+use super::state::{AccessEvent, FileState, Level};
+use super::{InodeLock, OpenFiles, PageCache, WHOLE_FILE};
+use crate::{AccessMask, Attributes, Client, Error, Inode, ThreadId};
+
+/// A running task whose result several callers await.
+pub(super) type SharedTask = Shared<LocalBoxFuture<'static, Result<(), Error>>>;
+
+pub(super) struct Buffer {
+    pub id: BufferId,
+    /// That of the first handle.
+    pub client: Client,
+    /// Sends the refreshes that no call has asked for.
+    pub last_opener: RefCell<Caller>,
+    pub shared: Arc<SharedBuffer>,
+    pub editor: FileEditor,
+    pub origin: Origin,
+    /// Replaced only while it is [idle](LockGroup::is_idle).
+    pub locks: RefCell<Rc<LockGroup>>,
+    pub caches: RefCell<Vec<Weak<dyn PageCache>>>,
+    /// The session in which the leader can have a watch of the buffer.
+    pub watch_session: Cell<Option<Sequence>>,
+    /// Counts the changes of the base and the inode. A reply is outdated if this has changed since its request.
+    pub base_change_count: Cell<u64>,
+    /// The running acquisitions of [`Level::Read`] and of the delegation. A reader does not wait for the latter.
+    pub acquisitions: [RefCell<Option<SharedTask>>; 2],
+    /// Set while a transaction or a probe uses the editor's flush.
+    pub is_committing: Cell<bool>,
+    pub has_commit_timer: Cell<bool>,
+    /// The base of the editor has edits of a private file, which no version holds.
+    pub has_edits_in_base: Cell<bool>,
+    /// Set from a successful probe until the next commit.
+    pub has_passed_probe: Cell<bool>,
+    /// Whether this client has changed locks by itself under the delegation.
+    pub has_used_lock_authority: Cell<bool>,
+    /// A call by name has shown the application a version that the buffer has not examined.
+    pub is_other_version_reported: Cell<bool>,
+    /// Held while a recall of the delegation is served.
+    pub recall_lock: Mutex<()>,
+    activities: RefCell<Vec<Activity>>,
+    changed: Notify,
+}
+
+/// Something that runs on a buffer, and keeps it in the table.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Activity {
+    /// A call that needs this level, until it has used it.
+    Waiter(Level),
+    Fill(Level),
+    Edit,
+    /// An edit waits for chunks of another site.
+    DataWait,
+    /// Only write-backs are served.
+    Suspension,
+    /// No edit starts.
+    Pause,
+    /// A writable handle is being closed.
+    Close,
+    /// The next commit returns the delegation.
+    Return,
+    Probe,
+    BackgroundCommit,
+    Other,
+}
+
+pub(super) struct ActivityGuard(Rc<Buffer>, Activity);
+
+impl Drop for ActivityGuard {
+    fn drop(&mut self) {
+        let Self(buffer, activity) = self;
+        let index =
+            buffer.activities.borrow().iter().rposition(|each| each == activity).expect("the activity is listed");
+        buffer.activities.borrow_mut().swap_remove(index);
+        match activity {
+            Activity::Suspension => buffer.lock_state().end_suspension(),
+            Activity::Pause => buffer.shared.counter.resume_other_threads(),
+            _ => {}
+        }
+        buffer.notify_waiters();
+    }
+}
+
+impl Buffer {
+    /// The buffer leaves the table once it has no handle, activity or delegation.
+    pub fn register(client: &Client, id: BufferId, file: OpenFile) -> Result<Rc<Self>, Error> {
+        let (table, inode) = (&client.shared.open_files, file.attributes.inode);
+        let editor = FileEditor::new(client.shared.chunks.clone(), Manifest::decode(file.content.manifest.clone())?);
+        let state = FileState::new(Attributes { version: Some(file.content.version), ..file.attributes });
+        let shared = SharedBuffer {
+            state: state.into(),
+            content: editor.share_content(),
+            counter: table.counter.clone(),
+            lease_end: Duration::ZERO.into(),
+        };
+        let buffer = Rc::new(Self {
+            id,
+            client: client.with_thread(ThreadId::UNKNOWN),
+            last_opener: RefCell::new(Caller { client: client.clone(), mask: AccessMask::READ }),
+            shared: Arc::new(shared),
+            editor,
+            origin: Origin::new(client, &file),
+            locks: RefCell::new(table.find_buffer(inode).map(|other| other.get_locks()).unwrap_or_default()),
+            caches: RefCell::default(),
+            watch_session: Cell::new(None),
+            base_change_count: Cell::new(0),
+            acquisitions: Default::default(),
+            is_committing: Cell::new(false),
+            has_commit_timer: Cell::new(false),
+            has_edits_in_base: Cell::new(false),
+            has_passed_probe: Cell::new(false),
+            has_used_lock_authority: Cell::new(false),
+            is_other_version_reported: Cell::new(false),
+            recall_lock: Mutex::new(()),
+            activities: RefCell::default(),
+            changed: Notify::new(),
+        });
+        buffer.trust_local_chunks(&file.content);
+        buffer.get_locks().add_buffer(&buffer);
+        table.insert_buffer(&buffer);
+        table.copy_ids.borrow_mut().extend(buffer.origin.copied_at.and(Some(id)));
+        Ok(buffer)
+    }
+
+    /// A site commits a version only once it holds its chunks. A copy can have come back from another site since.
+    pub fn trust_local_chunks(&self, base: &Content) {
+        if base.version.origin == self.client.get_site() && !base.is_copy {
+            self.editor.mark_base_durable();
+        }
+    }
+
+    /// The guard must not live across a suspension, a call of a page cache, or another call of this method.
+    pub fn lock_state(&self) -> MutexGuard<'_, FileState> {
+        self.shared.state.lock()
+    }
+
+    pub fn get_table(&self) -> &OpenFiles {
+        &self.client.shared.open_files
+    }
+
+    pub fn get_time(&self) -> Duration {
+        self.client.get_runtime().get_monotonic_time()
+    }
+
+    pub fn get_inode(&self) -> Inode {
+        self.lock_state().get_base().inode
+    }
+
+    pub fn get_level(&self) -> Level {
+        self.lock_state().get_level()
+    }
+
+    pub fn get_epoch(&self) -> Option<Epoch> {
+        self.lock_state().access.get_epoch()
+    }
+
+    pub fn is_savable(&self) -> bool {
+        self.lock_state().is_savable()
+    }
+
+    pub fn check_not_fenced(&self) -> Result<(), Error> {
+        self.lock_state().check_not_fenced()
+    }
+
+    pub fn get_reference(&self) -> FileReference {
+        let state = self.lock_state();
+        FileReference {
+            inode: state.get_base().inode,
+            buffer: self.id,
+            opened_at: self.origin.opened_at,
+            base: state.get_branch(),
+        }
+    }
+
+    /// A client for the calls that no handle makes: that of the writer, if there are edits.
+    pub fn get_writer(&self) -> Client {
+        let writer = self.lock_state().get_last_batch().map(|batch| batch.writer.clone());
+        writer.map_or_else(|| self.client.clone(), |writer| self.client.with_credentials(writer))
+    }
+
+    pub fn handle_access_event(&self, event: AccessEvent) {
+        self.lock_state().access.handle_event(event, self.get_time());
+        self.notify_waiters();
+    }
+
+    /// Call after each change that can end a wait, or leave the buffer unused.
+    pub fn notify_waiters(&self) {
+        self.changed.notify_waiters();
+        let state = self.lock_state();
+        let is_used = !state.handles.is_empty() || state.is_savable() || state.access.get_epoch().is_some();
+        drop(state);
+        if !is_used
+            && !self.is_committing.get()
+            && self.activities.borrow().is_empty()
+            && self.get_table().remove_buffer(self)
+        {
+            self.get_table().copy_ids.borrow_mut().remove(&self.id);
+            self.get_session().end_watch(&self.client, self.id);
+        }
+    }
+
+    pub async fn wait_until(&self, is_met: impl Fn() -> bool) {
+        while !is_met() {
+            self.changed.notified().await;
+        }
+    }
+
+    pub fn start_activity(self: &Rc<Self>, activity: Activity) -> ActivityGuard {
+        self.activities.borrow_mut().push(activity);
+        match activity {
+            Activity::Suspension => self.lock_state().start_suspension(),
+            Activity::Pause => self.shared.counter.pause_other_threads(),
+            _ => {}
+        }
+        ActivityGuard(self.clone(), activity)
+    }
+
+    pub fn has_activity(&self, is_match: impl Fn(Activity) -> bool) -> bool {
+        self.activities.borrow().iter().copied().any(is_match)
+    }
+
+    pub fn list_caches(&self) -> Vec<Rc<dyn PageCache>> {
+        self.caches.borrow().iter().filter_map(Weak::upgrade).collect()
+    }
+
+    pub fn has_cache(&self) -> bool {
+        self.caches.borrow().iter().any(|cache| cache.strong_count() > 0)
+    }
+
+    pub async fn lock_inodes(&self) -> Vec<Option<InodeLock>> {
+        join_all(self.list_caches().iter().map(|cache| cache.lock_inode())).await
+    }
+
+    /// Drops all pages, which turns their stores into edits. No page is filled and no edit starts while the result lives.
+    pub async fn suspend_and_drop_pages(self: &Rc<Self>) -> ActivityGuard {
+        let suspension = self.start_activity(Activity::Suspension);
+        self.wait_until(|| !self.has_activity(|activity| activity == Activity::Edit)).await;
+        join_all(self.list_caches().iter().map(|cache| cache.drop_pages(WHOLE_FILE))).await;
+        suspension
+    }
+
+    pub fn expire_attributes(&self) {
+        *self.shared.lease_end.lock() = Duration::ZERO;
+        self.list_caches().iter().for_each(|cache| cache.expire_attributes());
+    }
+}

@@ -1,0 +1,199 @@
+//! Saves and closes a file, and returns the delegations that no handle needs.
+
+use std::collections::BTreeMap;
+use std::pin::pin;
+use std::rc::Rc;
+
+use futures_util::future::{join, join_all};
+use pandofs_protocol::limits::MAX_GROUP_COMMIT_COUNT;
+
+use super::acquisition::Caller;
+use super::buffer::{Activity, Buffer};
+use super::state::{HandleEvent, HandleId, Linkage};
+use super::{Barrier, File};
+use crate::{Client, Error, LockOwner};
+
+impl File {
+    /// Saves the edits of all handles. After an error they are kept, and a later call can save them.
+    pub async fn sync(&self) -> Result<(), Error> {
+        self.save_edits(&self.get_caller(), true).await.inspect_err(|&error| self.record_reported_error(error))
+    }
+
+    pub(super) async fn save_edits(&self, caller: &Caller, collects_stores: bool) -> Result<(), Error> {
+        let result = self.buffer.save_edits(&caller.client, collects_stores).await;
+        if self.is_writable() { self.buffer.check_not_fenced().and(result) } else { result }
+    }
+
+    pub(super) fn record_reported_error(&self, error: Error) {
+        if error != Error::Cancelled {
+            self.buffer.lock_state().record_reported_failure(self.id);
+        }
+    }
+
+    /// Serves the `close` of one descriptor of this handle, which stays usable. It releases the locks of `owner`, and saves the
+    /// edits if the handle is writable. After an error, it [abandons](Self::abandon_edits) them.
+    pub async fn close_descriptor(&self, owner: LockOwner) -> Result<(), Error> {
+        let (caller, last_number) = (self.get_caller(), self.buffer.get_last_number());
+        let _activity = self.is_writable().then(|| self.buffer.start_activity(Activity::Close));
+        // A read-only handle neither waits for the edits of other handles nor reports their errors.
+        let save = async { if self.is_writable() { self.save_edits(&caller, true).await } else { Ok(()) } };
+        let (released, saved) = self.client.run_in_turn(self.release_owner(owner), save).await;
+        if saved.is_err() {
+            self.record_event(HandleEvent::Abandoned(last_number));
+        }
+        released.and(saved)
+    }
+
+    /// Has the unsaved edits discarded at the release of this handle, unless a further edit follows, or another writable handle
+    /// has not abandoned them.
+    pub fn abandon_edits(&self) {
+        self.record_event(HandleEvent::Abandoned(self.buffer.get_last_number()));
+    }
+
+    /// Like [`Self::close`], for a handle that is shared. It must not be used for further edits or locks.
+    pub async fn release_handle(&self) -> Result<(), Error> {
+        match self.start_release() {
+            Some(release) => release.await,
+            None => Ok(()),
+        }
+    }
+
+    /// Saves the edits, if the handle is writable, and releases its locks. After an error their outcome is unknown: they are
+    /// discarded unless another handle of this client is open for writing.
+    pub async fn close(self) -> Result<(), Error> {
+        self.release_handle().await
+    }
+
+    /// Returns `None` if there is nothing to wait for.
+    fn start_release(&self) -> Option<impl Future<Output = Result<(), Error>> + use<>> {
+        if self.is_released.replace(true) {
+            return None;
+        }
+        let (buffer, id, caller, is_writable) = (self.buffer.clone(), self.id, self.get_caller(), self.is_writable());
+        let last_number = buffer.get_last_number();
+        if is_writable && buffer.lock_state().handles.have_abandoned(last_number) {
+            buffer.start_discard();
+        }
+        if !self.has_locks() && !(is_writable && (self.has_unsaved_edits() || self.is_fenced())) {
+            buffer.remove_handle(id);
+            return None;
+        }
+        let (unlock, activity) =
+            (self.start_handle_unlock(), is_writable.then(|| buffer.start_activity(Activity::Close)));
+        Some(self.client.run_detached(async move {
+            let save = async {
+                if is_writable {
+                    buffer.save_edits(&caller.client, true).await.and(buffer.check_not_fenced())
+                } else {
+                    Ok(())
+                }
+            };
+            let (released, saved) = caller.client.run_in_turn(unlock, save).await;
+            drop(activity);
+            buffer.remove_handle(id);
+            released.and(saved).inspect_err(
+                |error| tracing::warn!(inode = ?buffer.get_inode(), %error, "the release of a handle failed"),
+            )
+        }))
+    }
+}
+
+impl Drop for File {
+    fn drop(&mut self) {
+        drop(self.start_release());
+    }
+}
+
+impl Buffer {
+    pub async fn save_edits(self: &Rc<Self>, client: &Client, collects_stores: bool) -> Result<(), Error> {
+        if self.lock_state().get_linkage() == Linkage::Private {
+            // A merge can have given the file a name again.
+            Box::pin(self.check_location(client)).await?;
+        }
+        if !self.is_savable() {
+            return Ok(());
+        }
+        client.wait_for_barrier(Barrier::for_save(self).with_stores(collects_stores)).await
+    }
+
+    fn get_last_number(&self) -> u64 {
+        self.lock_state().get_last_batch().map_or(0, |batch| batch.last_number)
+    }
+
+    fn remove_handle(self: &Rc<Self>, id: HandleId) {
+        let mut state = self.lock_state();
+        state.handles.remove_handle(id);
+        let has_writer = state.handles.count_writers() > 0;
+        drop(state);
+        if !has_writer {
+            self.start_discard();
+        }
+        self.schedule_idle_return();
+        self.notify_waiters();
+    }
+
+    fn needs_delegation(&self) -> bool {
+        let state = self.lock_state();
+        state.check_not_fenced().is_ok() && (state.handles.count_writers() > 0 || state.is_savable())
+    }
+
+    /// Has the delegation returned if no handle needs it, or confirmed if it is idle although one does. A mount waits first,
+    /// because files are often opened again. Any other program can exit at any time.
+    pub fn schedule_idle_return(&self) {
+        let (table, client) = (self.get_table(), self.client.clone());
+        if self.get_epoch().is_none() || self.needs_delegation() && !self.lock_state().access.needs_confirmation() {
+            return;
+        }
+        let is_scheduled = !table.idle_ids.borrow().is_empty();
+        table.idle_ids.borrow_mut().insert(self.id);
+        if is_scheduled {
+        } else if table.uses_page_caches.get() || self.lock_state().find_error_since(0).is_some() {
+            self.client.get_runtime().spawn(async move {
+                client.get_runtime().sleep(client.get_timeouts().idle_return).await;
+                client.return_idle_delegations().await;
+            });
+        } else {
+            self.client.get_router().spawn_cleanup(async move { client.return_idle_delegations().await });
+        }
+    }
+}
+
+impl Client {
+    /// Runs `first`, and then `second`. After a stall they run concurrently, so that their timeouts do not add up.
+    async fn run_in_turn<A: Future, B: Future>(&self, first: A, second: B) -> (A::Output, B::Output) {
+        let mut first = pin!(first);
+        match self.get_runtime().run_with_timeout(self.get_timeouts().stall, &mut first).await {
+            Ok(output) => (output, second.await),
+            Err(_) => Box::pin(join(first, second)).await,
+        }
+    }
+
+    /// A buffer with a running commit is scheduled again at the end of that.
+    async fn return_idle_delegations(&self) {
+        let (table, mut batches) = (&self.shared.open_files, BTreeMap::<_, Vec<_>>::new());
+        for buffer in table.idle_ids.take().into_iter().filter_map(|id| table.get_buffer(id)) {
+            let Some(epoch) = buffer.get_epoch().filter(|_| !buffer.is_committing.get()) else { continue };
+            if buffer.needs_delegation() {
+                if buffer.lock_state().access.needs_confirmation() {
+                    drop(buffer.start_confirmation());
+                }
+            } else if buffer.has_cache() && buffer.lock_state().handles.has_reader() {
+                self.get_runtime().spawn(async move { buffer.return_delegation(epoch).await.unwrap_or_default() });
+            } else {
+                batches.entry(self.get_home_shard(buffer.get_inode())).or_default().push(buffer);
+            }
+        }
+        for batch in batches.values().flat_map(|buffers| buffers.chunks(MAX_GROUP_COMMIT_COUNT)) {
+            self.start_transaction(batch.to_vec(), None);
+        }
+        let returns = batches.values().flatten().map(|buffer| buffer.wait_until(|| !buffer.is_committing.get()));
+        let _ = self.get_runtime().run_with_timeout(self.get_timeouts().stall, join_all(returns)).await;
+    }
+
+    /// Returns the delegations and ends the watches of closed files now, so that no other client waits for this one after its exit.
+    pub(crate) async fn release_closed_files(&self) {
+        self.return_idle_delegations().await;
+        let sessions = Vec::from_iter(self.shared.open_files.sessions.borrow().values().cloned());
+        join_all(sessions.iter().map(|session| session.send_reports(self))).await;
+    }
+}

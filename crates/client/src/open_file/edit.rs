@@ -1,0 +1,278 @@
+//! Edits of an open file.
+
+use std::ops::Range;
+use std::pin::pin;
+
+use futures_util::future::{Either, select};
+
+use super::acquisition::Caller;
+use super::buffer::{Activity, ActivityGuard};
+use super::state::{EditKind, HandleEvent, Linkage, keeps_set_id_bits};
+use super::{Barrier, EditVerdict, File, Level, WHOLE_FILE};
+use crate::{Capabilities, Capability, ChunkError, Credentials, Error};
+
+/// Other sites fetch data only once a version refers to it, so a large file is committed while it is written.
+const COMMIT_INTERVAL_BYTES: u64 = 64 << 20;
+
+/// The right to edit a file. No recall is served while it lives, and its methods take effect at once.
+pub struct Edit<'a> {
+    file: &'a File,
+    caller: Caller,
+    user: Credentials,
+    verdict: EditVerdict,
+    activity: ActivityGuard,
+}
+
+impl Edit<'_> {
+    /// Without an `offset`, it appends. Returns the offset of `data`.
+    pub fn write_bytes(&mut self, offset: Option<u64>, data: &[u8]) -> Result<u64, Error> {
+        let (buffer, size) = (&self.file.buffer, self.file.get_size());
+        self.apply_change(EditKind::for_write(offset, data), || buffer.editor.stage_write(offset, data))?;
+        Ok(offset.unwrap_or(size))
+    }
+
+    pub fn set_size(&mut self, size: u64) -> Result<(), Error> {
+        let buffer = &self.file.buffer;
+        let kind =
+            if size == 0 { EditKind::Rewrite(self.caller.client.thread, buffer.get_time()) } else { EditKind::Write };
+        self.apply_change(kind, || buffer.editor.set_size(size))
+    }
+
+    pub fn punch_hole(&mut self, offset: u64, length: u64) -> Result<(), Error> {
+        self.apply_change(EditKind::Write, || {
+            self.file.buffer.editor.punch_hole(offset, length);
+            Ok(())
+        })
+    }
+
+    fn apply_change(&self, kind: EditKind, change: impl FnOnce() -> Result<(), ChunkError>) -> Result<(), Error> {
+        self.caller.client.start_effect()?;
+        self.file.record_change(&self.user, kind, self.verdict == EditVerdict::KeepBase, change)?;
+        self.file.record_event(HandleEvent::Edited { has_lock: self.file.has_locks(), verdict: self.verdict });
+        Ok(())
+    }
+
+    /// Call after the last edit. It suspends only if the edit clears set-id bits, which must not outlast it.
+    pub async fn finish(self) -> Result<(), Error> {
+        let Self { file, caller, user, activity, .. } = self;
+        drop(activity);
+        if keeps_set_id_bits(&user) || !file.has_set_id_bits() {
+            return Ok(());
+        }
+        file.save_edits(&caller, false).await?;
+        Box::pin(file.clear_set_id_bits(&caller.client.with_credentials(user))).await
+    }
+}
+
+impl File {
+    /// Waits for `level`, for the data that the commit will need, and for buffer space. `replaced` is the range whose bytes the
+    /// edit removes: it ends at `u64::MAX` for a change of size, and is empty for an append.
+    pub async fn start_edit(&self, replaced: Range<u64>, level: Level) -> Result<Edit<'_>, Error> {
+        if !self.is_writable() {
+            return Err(Error::WrongAccessMode);
+        }
+        let (buffer, caller, user) = (&self.buffer, self.get_caller(), self.editing_user.borrow().clone());
+        buffer.check_not_fenced()?;
+        if self.check_replacement(&replaced) == EditVerdict::Refuse {
+            return Err(Error::OutdatedHandle);
+        }
+        self.wait_for_space(&caller).await.inspect_err(|&error| self.record_reported_error(error))?;
+        let mut fetched_base = None;
+        loop {
+            let waiter = buffer.wait_for_level(&caller, level.max(Level::Write)).await?;
+            let base = Some(buffer.base_change_count.get());
+            if buffer.has_activity(|activity| activity == Activity::Pause) {
+                buffer.wait_until(|| !buffer.has_activity(|activity| activity == Activity::Pause)).await;
+            } else if !buffer.editor.is_dirty()
+                && buffer.editor.may_lack_chunks()
+                && fetched_base != base
+                && replaced != WHOLE_FILE
+            {
+                drop(waiter);
+                Box::pin(self.fetch_kept_data(&caller, replaced.clone())).await?;
+                fetched_base = base;
+            } else {
+                return match self.check_replacement(&replaced) {
+                    EditVerdict::Refuse => Err(Error::OutdatedHandle),
+                    verdict => {
+                        Ok(Edit { file: self, caller, user, verdict, activity: buffer.start_activity(Activity::Edit) })
+                    }
+                };
+            }
+        }
+    }
+
+    /// Bounds the memory of the edits, and the number of files in a transaction.
+    async fn wait_for_space(&self, caller: &Caller) -> Result<(), Error> {
+        let (buffer, client) = (&self.buffer, &caller.client);
+        if buffer.editor.needs_commit() {
+            self.save_edits(caller, false).await?;
+            Box::pin(self.compact_private_edits()).await?;
+        } else if !self.has_unsaved_edits() && client.is_transaction_full() {
+            client.wait_for_barrier(Barrier::for_change(None).with_stores(false)).await?;
+        }
+        client.wait_for_data(buffer.editor.wait_for_capacity()).await
+    }
+
+    /// A private file needs no version, but its edits must not accumulate in memory.
+    async fn compact_private_edits(&self) -> Result<(), Error> {
+        let buffer = self.buffer.clone();
+        if buffer.lock_state().get_linkage() != Linkage::Private || buffer.is_committing.replace(true) {
+            return Ok(());
+        }
+        let compaction = self.client.run_detached(async move {
+            let result = buffer.editor.flush().await.map(|manifest| buffer.editor.mark_committed(manifest));
+            buffer.has_edits_in_base.update(|has_edits| has_edits || result.is_ok());
+            buffer.end_commit();
+            result
+        });
+        Ok(compaction.await?)
+    }
+
+    /// Makes this site hold the bytes of the base outside `replaced`. It returns early if the base changes.
+    async fn fetch_kept_data(&self, caller: &Caller, replaced: Range<u64>) -> Result<(), Error> {
+        let (buffer, change_count) = (&self.buffer, self.buffer.base_change_count.get());
+        let _activity = buffer.start_activity(Activity::DataWait);
+        // Another writer of the site can replace a base whose data never arrives.
+        let follow_branch = async {
+            while buffer.base_change_count.get() == change_count {
+                let change = buffer.wait_until(|| buffer.base_change_count.get() != change_count);
+                if self.client.get_runtime().run_with_timeout(self.client.get_timeouts().stall, change).await.is_err() {
+                    let _ = buffer.start_refresh(caller, None).await;
+                }
+            }
+        };
+        match select(pin!(caller.client.wait_for_data(buffer.editor.retain_kept_base(replaced))), pin!(follow_branch))
+            .await
+        {
+            Either::Left((result, _)) => result,
+            Either::Right(_) => Ok(()),
+        }
+    }
+
+    /// Whether an edit of these bytes waits for data of another site.
+    pub fn has_edit_waiting_for_data(&self) -> bool {
+        self.buffer.has_activity(|activity| activity == Activity::DataWait)
+    }
+
+    /// What overwriting the file through this handle would do to the version that it shows.
+    pub fn check_edit(&self) -> EditVerdict {
+        self.check_replacement(&WHOLE_FILE)
+    }
+
+    fn check_replacement(&self, replaced: &Range<u64>) -> EditVerdict {
+        self.buffer.lock_state().handles.check_edit(self.id, replaced, self.has_locks())
+    }
+
+    pub(super) fn record_change(
+        &self,
+        user: &Credentials,
+        kind: EditKind,
+        keeps_base: bool,
+        change: impl FnOnce() -> Result<(), ChunkError>,
+    ) -> Result<(), Error> {
+        let buffer = &self.buffer;
+        let mut state = buffer.lock_state();
+        state.check_not_fenced()?;
+        change()?;
+        state.record_edit(Some(self.id), user, kind, keeps_base, buffer.shared.counter.create_stamp(buffer.get_time()));
+        let needs_confirmation = state.access.needs_confirmation();
+        drop(state);
+        buffer.get_table().dirty_ids.borrow_mut().insert(buffer.id);
+        buffer.start_commit_timer();
+        if needs_confirmation {
+            drop(buffer.start_confirmation());
+        }
+        if buffer.editor.get_dirty_bytes() >= COMMIT_INTERVAL_BYTES
+            && buffer.is_savable()
+            && !buffer.has_activity(|activity| activity == Activity::BackgroundCommit)
+        {
+            let (buffer, activity) = (buffer.clone(), buffer.start_activity(Activity::BackgroundCommit));
+            self.client.get_runtime().spawn(async move {
+                buffer.commit_in_background().await;
+                drop(activity);
+            });
+        }
+        Ok(())
+    }
+
+    /// See [`SharedFile::try_write`](super::SharedFile::try_write).
+    pub fn try_write(&self, offset: Option<u64>, data: &[u8], level: Level) -> Option<u64> {
+        self.share_handle().try_write(offset, data, level, self.buffer.get_time())
+    }
+
+    /// Accepts pages with the stores to a mapping. It never extends the file, and waits for no recall. It fails only
+    /// if the file is fenced.
+    pub async fn write_back(&self, offset: u64, data: &[u8]) -> Result<(), Error> {
+        let (buffer, mut user) = (&self.buffer, self.editing_user.borrow().clone());
+        // Stores keep the set-id bits, as a commit does by `CAP_FSETID`.
+        if !keeps_set_id_bits(&user) {
+            let capabilities =
+                user.capabilities.get_or_insert_with(|| Box::new(Capabilities { bits: 0, mapped_ids: None }));
+            if capabilities.mapped_ids.is_none() {
+                capabilities.bits |= Capability::Fsetid.to_bit();
+            }
+        }
+        // The pages are the only copy of the stores, so they are accepted even while uploads fail.
+        if !buffer.is_savable() || !buffer.lock_state().is_stalled() {
+            let wait = self
+                .client
+                .get_runtime()
+                .run_with_timeout(self.client.get_timeouts().stall, buffer.editor.wait_for_capacity());
+            if let Ok(Err(error)) = wait.await {
+                buffer.record_failure(error.into());
+            }
+        }
+        let data = &data[..data.len().min(self.get_size().saturating_sub(offset) as usize)];
+        if data.is_empty() {
+            return buffer.check_not_fenced();
+        }
+        let keeps_base = buffer.lock_state().handles.record_write_back();
+        self.record_change(&user, EditKind::WriteBack, keeps_base, || buffer.editor.stage_write(Some(offset), data))
+    }
+
+    pub async fn write_at(&self, offset: u64, data: &[u8]) -> Result<(), Error> {
+        let replaced = offset..offset.saturating_add(data.len() as u64);
+        self.run_edit(replaced, |edit| edit.write_bytes(Some(offset), data).map(drop)).await
+    }
+
+    /// Writes at the end of the file. `data` stays contiguous, and overwrites no append of another client of the site.
+    pub async fn append(&self, data: &[u8]) -> Result<(), Error> {
+        self.run_edit(0..0, |edit| edit.write_bytes(None, data).map(drop)).await
+    }
+
+    /// It never removes bytes that another client saves after it has returned.
+    pub async fn set_size(&self, size: u64) -> Result<(), Error> {
+        self.run_edit(size..u64::MAX, |edit| edit.set_size(size)).await
+    }
+
+    /// Raises the size to at least `size`. It never removes bytes.
+    pub async fn extend_size(&self, size: u64) -> Result<(), Error> {
+        // An edit without effect would still need the delegation and the data.
+        if size <= self.get_attributes().await?.size {
+            return Ok(());
+        }
+        self.run_edit(0..0, |edit| if size > self.get_size() { edit.set_size(size) } else { Ok(()) }).await
+    }
+
+    /// Makes a range read as zeros and frees its space. The size does not change.
+    pub async fn punch_hole(&self, offset: u64, length: u64) -> Result<(), Error> {
+        self.run_edit(offset..offset.saturating_add(length), |edit| edit.punch_hole(offset, length)).await
+    }
+
+    /// Truncates and writes in one step, so that no version holds one without the other.
+    pub async fn replace_content(&self, data: &[u8]) -> Result<(), Error> {
+        self.run_edit(WHOLE_FILE, |edit| edit.set_size(0).and_then(|()| edit.write_bytes(Some(0), data).map(drop)))
+            .await
+    }
+
+    async fn run_edit(
+        &self,
+        replaced: Range<u64>,
+        change: impl FnOnce(&mut Edit) -> Result<(), Error>,
+    ) -> Result<(), Error> {
+        let mut edit = self.start_edit(replaced, Level::Write).await?;
+        change(&mut edit)?;
+        edit.finish().await
+    }
+}

@@ -1,0 +1,163 @@
+//! The handle of an open file.
+
+use std::cell::{Cell, RefCell};
+use std::rc::Rc;
+
+use super::acquisition::Caller;
+use super::buffer::Buffer;
+use super::state::{HandleEvent, HandleId, Linkage};
+use super::{Level, PageCache, SharedFile};
+use crate::{AccessMask, Attributes, Client, Credentials, ThreadId};
+
+/// A handle of a regular file. Dropping it commits in the background, where an error can only be logged.
+///
+/// Edits are visible to all handles of this client at once, and to other clients after a commit.
+pub struct File {
+    pub(super) client: Client,
+    pub(super) buffer: Rc<Buffer>,
+    pub(super) id: HandleId,
+    pub(super) access: AccessMask,
+    pub(super) editing_user: RefCell<Credentials>,
+    pub(super) is_delegated_elsewhere: bool,
+    pub(super) is_released: Cell<bool>,
+    cache: RefCell<Option<Rc<dyn PageCache>>>,
+    thread: Cell<ThreadId>,
+}
+
+impl File {
+    pub(super) fn new(client: &Client, buffer: Rc<Buffer>, access: AccessMask) -> Self {
+        let id = client.shared.open_files.allocate_ticket();
+        buffer.lock_state().insert_handle(id, access, client.credentials.uid);
+        client.start_lease_renewals();
+        buffer.last_opener.replace(Caller { client: client.clone(), mask: access });
+        Self {
+            client: client.clone(),
+            buffer,
+            id,
+            access,
+            editing_user: RefCell::new(client.credentials.clone()),
+            is_delegated_elsewhere: false,
+            is_released: Cell::new(false),
+            cache: RefCell::default(),
+            thread: Cell::new(client.thread),
+        }
+    }
+
+    /// Keeps `cache` consistent with the file for as long as this handle lives. If `is_mappable` is set, its pages can become
+    /// dirty without a call, so it may have them only at [`Level::Map`].
+    ///
+    /// No recall reaches `cache` once the last handle has gone. So it may keep pages for a later handle only if that has the
+    /// same [version](Attributes::version).
+    pub async fn attach_cache(&self, cache: Rc<dyn PageCache>, is_mappable: bool) {
+        let (buffer, table) = (self.buffer.clone(), self.buffer.get_table());
+        let mut caches = buffer.list_caches();
+        caches.retain(|other| !Rc::ptr_eq(other, &cache));
+        buffer.caches.replace(caches.iter().chain([&cache]).map(Rc::downgrade).collect());
+        self.cache.replace(Some(cache));
+        table.uses_page_caches.set(true);
+        if is_mappable {
+            self.record_event(HandleEvent::DeclaredMappable);
+            table.mappable_ids.borrow_mut().insert(buffer.id);
+        }
+        buffer.ensure_watch();
+        if self.is_readable() && self.get_level() < self.get_page_level() {
+            self.client.run_detached(async move { drop(buffer.suspend_and_drop_pages().await) }).await;
+        }
+    }
+
+    /// Makes the calls that start from now on those of `thread`, for a handle that several threads share.
+    pub fn set_thread(&self, thread: ThreadId) {
+        self.thread.set(thread);
+    }
+
+    /// Call before the first suspension, during which another thread can call [`Self::set_thread`].
+    pub(super) fn get_caller(&self) -> Caller {
+        Caller { client: self.client.with_thread(self.thread.get()), mask: self.access }
+    }
+
+    pub(super) fn record_event(&self, event: HandleEvent) {
+        self.buffer.lock_state().handles.handle_event(self.id, event);
+    }
+
+    /// Declares that this writable handle only appends. Once its appends are saved, it then no longer keeps the readers of
+    /// this client from a version with which another site has replaced them.
+    pub fn set_append_only(&self) {
+        self.record_event(HandleEvent::DeclaredAppendOnly);
+    }
+
+    /// Whether the open has found the delegation at another client.
+    pub fn is_delegated_elsewhere(&self) -> bool {
+        self.is_delegated_elsewhere
+    }
+
+    pub fn share_handle(&self) -> SharedFile {
+        SharedFile { buffer: self.buffer.shared.clone(), handle: self.id, is_readable: self.is_readable() }
+    }
+
+    pub fn get_level(&self) -> Level {
+        self.buffer.get_level()
+    }
+
+    /// The level without which a page cache may have no page.
+    pub fn get_page_level(&self) -> Level {
+        self.buffer.lock_state().get_page_level()
+    }
+
+    pub fn is_readable(&self) -> bool {
+        self.access != AccessMask::WRITE
+    }
+
+    pub fn is_writable(&self) -> bool {
+        self.access.0 & AccessMask::WRITE.0 != 0
+    }
+
+    /// Whether any handle of the same bytes is open for writing, or has left edits that no version holds.
+    pub fn has_writers(&self) -> bool {
+        self.buffer.lock_state().has_writers()
+    }
+
+    pub fn has_unsaved_edits(&self) -> bool {
+        self.buffer.lock_state().is_dirty()
+    }
+
+    /// Whether all calls on this handle fail, because its client has lost its locks, or its delegation with unsaved edits.
+    pub fn is_fenced(&self) -> bool {
+        self.buffer.check_not_fenced().is_err()
+    }
+
+    /// Whether this handle can stay on its version when another becomes visible.
+    pub fn can_diverge(&self) -> bool {
+        self.has_writers() || self.buffer.lock_state().is_pinned()
+    }
+
+    /// Whether the file has a name at this site, as far as this client knows.
+    pub fn is_linked(&self) -> bool {
+        self.buffer.lock_state().get_linkage() == Linkage::Linked
+    }
+
+    /// Equal for the handles that share their bytes. Others of the same inode are on a concurrent version.
+    pub fn get_content_id(&self) -> u64 {
+        self.buffer.id.0
+    }
+
+    /// Whether a new handle of the file would share the bytes of this one, as of the last call.
+    pub fn is_joinable(&self) -> bool {
+        let first = self.buffer.get_table().find_buffer(self.buffer.get_inode());
+        first.is_some_and(|first| first.id == self.buffer.id && first.lock_state().can_become_visible())
+    }
+
+    /// A handle with the user and the access of this one, and the bytes of `other`.
+    pub fn join_handle(self, other: &Self) -> Self {
+        Self::new(&self.client, other.buffer.clone(), self.access)
+    }
+
+    /// The size that this handle reads. Sends nothing.
+    pub fn get_size(&self) -> u64 {
+        self.buffer.editor.get_size()
+    }
+
+    /// The attributes as of the last call, with the edits of this client. Sends nothing. A revival changes the inode.
+    pub fn get_known_attributes(&self) -> Attributes {
+        self.buffer.shared.get_attributes()
+    }
+}

@@ -1,0 +1,171 @@
+//! Changes the set of locks that a client holds on a file.
+//!
+//! The leader stores that set, and arbitrates between clients. But while a delegation
+//! [may grant locks](pandofs_protocol::Delegation::may_grant_locks), no other client has or gets one, so a change needs no call.
+//! The return of that delegation stores the set.
+
+use std::rc::{Rc, Weak};
+use std::time::Duration;
+
+use pandofs_protocol::limits::MAX_LOCKS_PER_HOLDER;
+use pandofs_protocol::timing::LOCK_RENEWAL_INTERVAL;
+use pandofs_protocol::{Call, FileReference, LockHolder, LockOutcome, LockRegistration, SetLocks};
+
+use super::Barrier;
+use super::buffer::{Activity, Buffer};
+use super::lock_table::LockGroup;
+use crate::connection::PendingCall;
+use crate::error::expect_reply;
+use crate::lock_set::LockSet;
+use crate::{Client, Error, FileLock, Inode, NamespaceError};
+
+/// A change continues through an outage of this length.
+const CHANGE_TIMEOUT: Duration = Duration::from_secs(600);
+
+/// The asynchronous methods run under [`LockGroup::change_lock`].
+impl Buffer {
+    /// Whether locks exist only under the delegation of this buffer.
+    pub fn has_granted_locks(&self) -> bool {
+        self.lock_state().access.may_grant_locks() && self.get_locks().has_unregistered_locks()
+    }
+
+    /// The locks that the return of the delegation must store.
+    pub fn describe_granted_locks(&self) -> Option<(LockHolder, Vec<FileLock>)> {
+        self.has_granted_locks()
+            .then(|| (LockHolder(self.client.get_runtime().generate_random()), self.get_locks().get_held_locks().0))
+    }
+
+    /// The leader has stored the first locks of `holder`.
+    pub fn register_locks(&self, inode: Inode, holder: LockHolder) {
+        let (group, registration) = (self.get_locks(), LockRegistration { inode, holder });
+        group.set_registration(Some(registration));
+        self.client.get_runtime().spawn(self.client.clone().renew_locks(Rc::downgrade(&group), registration));
+    }
+
+    /// Edits that were made under a lock must not be committed after its release, so they are saved now or never. The release
+    /// also tells the next holder that the edits of other files are saved. Under a delegation, the next holder is on this client
+    /// and shares its mappings, so their stores are left to the return.
+    pub async fn commit_or_fence(self: &Rc<Self>, client: &Client) -> Result<(), Error> {
+        let group = self.get_locks();
+        let commit = async || {
+            let collects_stores = !group.has_unregistered_locks();
+            for buffer in group.list_buffers() {
+                buffer.save_edits(client, collects_stores).await?;
+            }
+            client
+                .wait_for_barrier(Barrier::for_change(Some(client.credentials.uid)).with_stores(collects_stores))
+                .await
+        };
+        let had_edits = self.is_savable();
+        self.repeat_through_outage(commit).await.inspect_err(|_| group.fence_buffers())?;
+        if had_edits { self.check_not_fenced() } else { Ok(()) }
+    }
+
+    /// Repeats `send` until it has an outcome. If it gets none, the locks are left to expire: unlike a release, the eviction of
+    /// their holder also stops an attempt that is still on its way.
+    async fn repeat_through_outage<T>(&self, mut send: impl AsyncFnMut() -> Result<T, Error>) -> Result<T, Error> {
+        let deadline = self.get_time() + CHANGE_TIMEOUT;
+        loop {
+            match send().await {
+                Err(error) if error.is_outage() && self.get_time() >= deadline => {
+                    self.get_locks().forget_locks();
+                    return Err(error);
+                }
+                Err(error) if error.is_outage() => {
+                    self.client.get_runtime().sleep(self.client.get_timeouts().retry_delay).await
+                }
+                result => return result,
+            }
+        }
+    }
+
+    /// Applies `change` to the held locks. Returns `false`, without effect, if the leader still waits for the delegation of another
+    /// client. `is_release` tells that the change adds no lock.
+    pub async fn change_locks(
+        self: &Rc<Self>,
+        client: &Client,
+        is_release: bool,
+        change: impl Fn(&mut LockSet),
+    ) -> Result<bool, Error> {
+        let group = self.get_locks();
+        let is_local = self.wait_for_lock_authority(&group, is_release).await?;
+        if !is_release {
+            self.check_not_fenced()?;
+        }
+        let mut locks = group.get_held_locks();
+        change(&mut locks);
+        if locks.0.len() > MAX_LOCKS_PER_HOLDER {
+            return Err(NamespaceError::TooManyLocks.into());
+        }
+        if !is_local && locks != group.get_held_locks() {
+            match self.send_locks(client, locks.0.clone()).await? {
+                LockOutcome::Conflict(lock) if lock.is_delegation() => return Ok(false),
+                LockOutcome::Conflict(_) => return Err(Error::Locked),
+                LockOutcome::Granted { .. } if group.get_registration().is_none() => return Ok(true),
+                LockOutcome::Granted { .. } => {}
+            }
+        }
+        group.set_held_locks(locks);
+        Ok(true)
+    }
+
+    /// Returns whether this client may change the locks by itself, at its last poll.
+    pub async fn wait_for_lock_authority(&self, group: &LockGroup, is_release: bool) -> Result<bool, Error> {
+        // A client without a cache relies on no clock.
+        let mut trusts_clock = self.client.shared.connection.cache.get().is_some();
+        loop {
+            let holder = group.list_buffers().into_iter().find(|buffer| buffer.lock_state().access.may_grant_locks());
+            let Some(holder) = holder.filter(|_| group.get_registration().is_none()) else { return Ok(false) };
+            let is_busy = || {
+                holder.lock_state().access.is_returning()
+                    || holder.has_activity(|activity| activity == Activity::Suspension)
+            };
+            if is_busy() {
+                holder.wait_until(|| !is_busy()).await;
+            } else if is_release || trusts_clock && holder.lock_state().access.is_confirmed(self.get_time()) {
+                holder.has_used_lock_authority.set(true);
+                return Ok(true);
+            } else if let Some(epoch) = holder.get_epoch().filter(|_| holder.check_not_fenced().is_err()) {
+                Box::pin(holder.return_delegation(epoch)).await?;
+            } else {
+                holder.start_confirmation().await?;
+                trusts_clock = true;
+            }
+        }
+    }
+
+    async fn send_locks(self: &Rc<Self>, client: &Client, locks: Vec<FileLock>) -> Result<LockOutcome, Error> {
+        let (group, FileReference { inode, opened_at, base, .. }) = (self.get_locks(), self.get_reference());
+        let current = group.get_registration();
+        let LockRegistration { inode, holder } = current
+            .unwrap_or_else(|| LockRegistration { inode, holder: LockHolder(client.get_runtime().generate_random()) });
+        if locks.is_empty() {
+            // A commit or a renewal that overtakes the release must not take it for an eviction.
+            group.set_registration(None);
+            group.set_held_locks(LockSet::default());
+        }
+        let request = SetLocks { inode, holder, is_new_holder: current.is_none(), opened_at, base, locks };
+        let mut call = PendingCall::new(client.credentials.clone(), Call::SetLocks(request));
+        let result = self.repeat_through_outage(async || client.shared.connection.send_call(&mut call).await).await;
+        let outcome = expect_reply!(result.inspect_err(|&error| self.observe_error(error))?, Locks)?;
+        if let (LockOutcome::Granted { inode, .. }, None) = (outcome, current) {
+            self.register_locks(inode, holder);
+        }
+        Ok(outcome)
+    }
+}
+
+impl Client {
+    async fn renew_locks(self, group: Weak<LockGroup>, registration: LockRegistration) {
+        let find_group = || group.upgrade().filter(|group| group.get_registration() == Some(registration));
+        self.get_runtime().sleep(LOCK_RENEWAL_INTERVAL).await;
+        while let Some(inode) = find_group().and_then(|group| group.list_locked_inodes().pop()) {
+            match (self.send_call(Call::RenewLocks { inode, holder: registration.holder }).await, find_group()) {
+                (Err(Error::Unavailable { .. }), _) => continue,
+                (Err(error), Some(group)) => group.list_buffers().iter().for_each(|buffer| buffer.observe_error(error)),
+                _ => {}
+            }
+            self.get_runtime().sleep(LOCK_RENEWAL_INTERVAL).await;
+        }
+    }
+}

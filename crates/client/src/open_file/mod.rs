@@ -1,0 +1,47 @@
+//! Open files, with close-to-open consistency.
+//!
+//! The handles of a client that show the same bytes share a *buffer*: a base version, and the edits made since. A buffer
+//! accepts edits only while it has the file's *delegation*, which one buffer of a site has at a time. A *commit* makes the
+//! edits a new version, and succeeds only if it names the current epoch of the delegation.
+//!
+//! The code relies on four invariants:
+//!
+//! 1. Each edit is accepted under a delegation.
+//! 2. An accepted edit needs no other site to be committed, because the chunks that it keeps are fetched first.
+//! 3. A delegation ends only by a log entry. Timeouts choose when, and epochs decide which commits succeed.
+//! 4. The pages of a [`PageCache`] are dropped before another version is shown.
+//!
+//! `state` has the decisions on one buffer, and does no I/O. The other modules drive it.
+
+mod acquisition;
+mod attributes;
+mod buffer;
+mod close;
+mod edit;
+mod fencing;
+mod file;
+mod location;
+mod lock_calls;
+mod lock_table;
+mod locks;
+mod open;
+mod page_cache;
+mod read;
+mod recalls;
+mod session;
+mod shared_file;
+mod state;
+mod table;
+mod timeouts;
+mod transaction;
+mod versions;
+mod write_order;
+
+pub use self::edit::Edit;
+pub use self::file::File;
+pub use self::page_cache::{InodeLock, PageCache, WHOLE_FILE};
+pub use self::shared_file::SharedFile;
+pub use self::state::{EditVerdict, Level};
+pub(crate) use self::table::OpenFiles;
+pub use self::timeouts::ClientTimeouts;
+pub(crate) use self::write_order::Barrier;

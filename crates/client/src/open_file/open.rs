@@ -1,0 +1,263 @@
+//! Opens and creates files, and chooses the buffer of a new handle.
+
+use std::rc::Rc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use pandofs_protocol::{
+    AccessLevel, Acquire, BranchTip, BufferId, Call, Create, Delegation, Epoch, FileGrant, FileReference, NewContent,
+    NewDelegation, NewFile, OpenFile, Reply, Sequence,
+};
+
+use super::File;
+use super::acquisition::Caller;
+use super::buffer::{Activity, Buffer};
+use super::state::AccessEvent;
+use super::write_order::Barrier;
+use crate::error::expect_reply;
+use crate::file_table::Epoch as ChangeEpoch;
+use crate::{AccessMask, Attributes, ChunkError, Client, Error, FileKind, Inode, NamespaceError, OpenOptions};
+
+/// Reserves the id of a buffer that a request names before it exists. Its recalls wait until this is dropped.
+struct Opening {
+    client: Client,
+    id: BufferId,
+    change_epoch: ChangeEpoch,
+    /// The file of the request, and what the leader has granted to it, with the time of the request.
+    inode: Option<Inode>,
+    grant: Option<(FileGrant, Duration)>,
+}
+
+impl Opening {
+    fn start(client: &Client) -> Self {
+        let table = &client.shared.open_files;
+        let id = BufferId(table.allocate_ticket());
+        table.opening_ids.borrow_mut().insert(id, Sequence::default());
+        Self { client: client.clone(), id, change_epoch: client.shared.files.get_epoch(), inode: None, grant: None }
+    }
+
+    /// Reads the file, checks `access`, and obtains the level that the handle will probably need.
+    async fn fetch_file(&mut self, sender: &Client, inode: Inode, options: OpenOptions) -> Result<OpenFile, Error> {
+        let (table, mask) = (&self.client.shared.open_files, options.get_required_access());
+        let level = match mask.0 & AccessMask::WRITE.0 != 0 {
+            _ if table.find_buffer(inode).is_some() => None,
+            true if options.claims_mapping => Some(AccessLevel::Map),
+            true => Some(AccessLevel::Write),
+            false => {
+                (table.uses_page_caches.get() && !self.client.is_open_cached(inode, mask)).then_some(AccessLevel::Read)
+            }
+        };
+        if let Some(level) = level {
+            let (caller, file) = (
+                Caller { client: sender.clone(), mask },
+                FileReference { inode, buffer: self.id, opened_at: u64::MAX, base: None },
+            );
+            let request =
+                Acquire { is_open: false, may_queue: level == AccessLevel::Read, ..caller.create_request(file, level) };
+            self.inode = Some(inode);
+            match caller.wait_for_grant(request, || true).await {
+                Err(Error::Namespace(NamespaceError::StaleInode)) => {}
+                result => self.grant = result?,
+            }
+        }
+        match self.grant.as_ref().and_then(|(grant, _)| grant.visible.clone()) {
+            Some(file) => Ok(file),
+            None => Ok(sender.fetch_permitted_file(inode, mask, false).await?.0),
+        }
+    }
+
+    /// Returns a handle whose bytes are at least as new as `file`, and as this client's writes.
+    async fn create_handle(mut self, mut file: OpenFile, access: AccessMask) -> Result<File, Error> {
+        match file.attributes.kind {
+            FileKind::Regular => {}
+            FileKind::Directory => return Err(NamespaceError::IsDirectory.into()),
+            _ => return Err(NamespaceError::InvalidArgument.into()),
+        }
+        let (client, inode) = (self.client.clone(), file.attributes.inode);
+        client.locate_buffers(&file.attributes).await?;
+        let copy_of = if file.content.is_copy { Box::pin(client.find_copy_owner(inode)).await? } else { None };
+        let is_delegated_elsewhere = self.grant.as_ref().is_some_and(|(grant, _)| grant.is_delegated_elsewhere);
+        let mut refreshed_ids = Vec::new();
+        let mut handle = loop {
+            let is_current = !client.shared.files.has_changed_since(inode, self.change_epoch);
+            let mut buffers = client.shared.open_files.list_buffers(inode).into_iter();
+            if let Some(buffer) = buffers.find(|buffer| !refreshed_ids.contains(&buffer.id)) {
+                refreshed_ids.push(buffer.id);
+                if let Some(handle) = Box::pin(buffer.join_if_visible(&client, access, &file.attributes)).await? {
+                    break handle;
+                }
+            } else if is_current || self.grant.as_ref().is_some_and(|(grant, _)| grant.delegation.is_some()) {
+                let handle = self.register_buffer(file, access)?;
+                handle.buffer.origin.copy_of.set(copy_of);
+                break handle;
+            } else {
+                (self.change_epoch, self.grant) = (client.shared.files.get_epoch(), None);
+                file = client.fetch_file(inode, access, true).await?;
+            }
+        };
+        handle.is_delegated_elsewhere = is_delegated_elsewhere;
+        Ok(handle)
+    }
+
+    fn register_buffer(&mut self, file: OpenFile, access: AccessMask) -> Result<File, Error> {
+        let (client, attributes) = (&self.client, file.attributes);
+        let handle = File::new(client, Buffer::register(client, self.id, file)?, access);
+        let recalled_at = client.shared.open_files.opening_ids.borrow()[&self.id];
+        handle.buffer.handle_access_event(AccessEvent::PagesRecalled(recalled_at));
+        self.inode = None;
+        match self.grant.take() {
+            Some((grant, sent_at)) => {
+                handle.buffer.get_session().start_watch(client, self.id);
+                handle.buffer.accept_grant(&grant, sent_at)?;
+            }
+            None if client.get_cached_attributes(attributes.inode) == Some(attributes) => {
+                let (sequence, sent_at) = (Sequence::default(), Duration::ZERO);
+                handle.buffer.handle_access_event(AccessEvent::Granted {
+                    level: AccessLevel::Read,
+                    sequence,
+                    delegation: None,
+                    sent_at,
+                });
+            }
+            None => {}
+        }
+        Ok(handle)
+    }
+}
+
+impl Drop for Opening {
+    fn drop(&mut self) {
+        let (client, id) = (self.client.clone(), self.id);
+        client.shared.open_files.opening_ids.borrow_mut().remove(&id);
+        client.shared.open_files.open_finished.notify_waiters();
+        let Some(inode) = self.inode else { return };
+        client.get_session(client.get_home_shard(inode)).end_watch(&client, id);
+        if let Some(delegation) = self.grant.take().and_then(|(grant, _)| grant.delegation) {
+            self.client
+                .get_runtime()
+                .spawn(async move { client.return_unused_epoch(inode, id, delegation.epoch).await });
+        }
+    }
+}
+
+impl Client {
+    fn is_open_cached(&self, inode: Inode, mask: AccessMask) -> bool {
+        let (shard, call) = (self.get_home_shard(inode), Call::Open { inode, mask, is_open: false });
+        self.shared
+            .connection
+            .cache
+            .get()
+            .is_some_and(|cache| matches!(cache.answer_call(shard, &self.credentials, &call), Some(Ok(Reply::File(_)))))
+    }
+}
+
+impl Buffer {
+    /// Returns a handle of this buffer, unless it stays on another version than `visible` or a later visible one.
+    async fn join_if_visible(
+        self: &Rc<Self>,
+        client: &Client,
+        access: AccessMask,
+        visible: &Attributes,
+    ) -> Result<Option<File>, Error> {
+        let _activity = self.start_activity(Activity::Other);
+        let refresh = async {
+            if self.lock_state().get_visible_token() != (*visible).into() {
+                self.start_refresh(&Caller { client: client.clone(), mask: access }, None).await?;
+            }
+            // The new handle must see both the visible version and this client's writes.
+            if self.is_savable() && self.lock_state().is_diverged() {
+                client.wait_for_barrier(Barrier::for_save(self).with_stores(false)).await?;
+            }
+            Ok::<_, Error>(())
+        };
+        let result = refresh.await;
+        if self.check_not_fenced().is_err() || self.get_inode() != visible.inode {
+            return Ok(None);
+        }
+        let is_visible = self.lock_state().can_become_visible();
+        result.map(|()| is_visible.then(|| File::new(client, self.clone(), access)))
+    }
+}
+
+impl File {
+    /// As in POSIX, this succeeds if the file has lost its last name since `inode` was looked up. It waits for the file's
+    /// delegation only to truncate it.
+    pub async fn open(client: &Client, inode: Inode, options: OpenOptions) -> Result<Self, Error> {
+        let (mut opening, lease) = (Opening::start(client), client.start_open(client.get_home_shard(inode)));
+        let file = opening.fetch_file(&lease.client, inode, options).await?;
+        let handle = opening.create_handle(file, options.get_required_access()).await?;
+        drop(lease);
+        if options.truncate {
+            handle.set_size(0).await?;
+        }
+        Ok(handle)
+    }
+
+    /// `open(O_CREAT)`. `mode` applies only if the file is created.
+    pub async fn create(
+        client: &Client,
+        parent: Inode,
+        name: &[u8],
+        mode: u16,
+        options: OpenOptions,
+    ) -> Result<Self, Error> {
+        let start_lease = || client.start_open(client.shared.connection.get_entry_shard(parent, name));
+        let (mut opening, lease, access) = (Opening::start(client), start_lease(), options.get_required_access());
+        let (may_map, sent_at) = (options.claims_mapping, client.get_runtime().get_monotonic_time());
+        let request = NewDelegation { buffer: opening.id, ticket: client.shared.open_files.allocate_ticket(), may_map };
+        let delegation = (access.0 & AccessMask::WRITE.0 != 0).then_some(request);
+        let (name, file) = (Bytes::copy_from_slice(name), NewFile::Regular(NewContent::EMPTY));
+        let create = Create {
+            parent,
+            name,
+            mode,
+            file,
+            open_existing: (!options.exclusive).then_some(access),
+            mark_holder: None,
+            delegation,
+        };
+        let file = expect_reply!(lease.client.send_call(Call::Create(create)).await?, File)?;
+        // After a redirect, the lease must be released on another shard.
+        drop(start_lease());
+        let is_created = file.is_created;
+        if is_created && delegation.is_some() {
+            let grant = FileGrant {
+                level: if may_map { AccessLevel::Map } else { AccessLevel::Write },
+                sequence: Sequence::default(),
+                session: Sequence::default(),
+                delegation: Some(Delegation { epoch: Epoch(file.content.version.time), may_grant_locks: may_map }),
+                is_delegated_elsewhere: false,
+                visible: None,
+                tip: BranchTip::Visible,
+            };
+            (opening.inode, opening.grant) = (Some(file.attributes.inode), Some((grant, sent_at)));
+        }
+        let handle = match opening.create_handle(file.clone(), access).await {
+            // The file exists now, so the call must succeed. The first use of the handle repeats the refresh.
+            Err(_) if is_created => match client.shared.open_files.find_buffer(file.attributes.inode) {
+                Some(buffer) => Self::new(client, buffer, access),
+                None => Opening::start(client).register_buffer(file, access)?,
+            },
+            result => result?,
+        };
+        drop(lease);
+        if options.truncate && !is_created {
+            handle.set_size(0).await?;
+        }
+        Ok(handle)
+    }
+
+    /// Changes the size of a file, and commits it.
+    pub async fn truncate(client: &Client, inode: Inode, size: u64) -> Result<Attributes, Error> {
+        let file = Self::open(client, inode, OpenOptions::WRITE).await?;
+        file.set_size(size).await?;
+        match file.release_handle().await {
+            Ok(()) => Ok(Attributes { inode, ..file.get_known_attributes() }),
+            // Other handles keep the edit.
+            Err(error) if file.buffer.is_savable() && error != ChunkError::FileTooLarge.into() => {
+                Err(client.mark_outcome_unknown(inode, error))
+            }
+            Err(error) => Err(error),
+        }
+    }
+}

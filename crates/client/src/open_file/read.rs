@@ -1,0 +1,93 @@
+//! Reads of an open file.
+
+use std::ops::Range;
+use std::pin::pin;
+
+use bytes::Bytes;
+use futures_util::future::{Either, select};
+
+use super::buffer::Activity;
+use super::state::HandleEvent;
+use super::{File, Level};
+use crate::{Client, Error, Snapshot};
+
+impl File {
+    /// See [`SharedFile`](super::SharedFile). If `fills_pages` is set, it stands for [`Self::read_pages`].
+    pub fn try_read(&self, offset: u64, length: usize, fills_pages: bool) -> Option<Bytes> {
+        self.share_handle().try_read(offset, length, fills_pages, self.buffer.get_time())
+    }
+
+    /// Reads `length` bytes, or fewer at the end of the file. They are from the version that the last open or the last call for
+    /// the attributes has found, or from a later one.
+    pub async fn read_at(&self, offset: u64, length: usize) -> Result<Bytes, Error> {
+        self.prepare_read().await?;
+        self.record_read()?;
+        Ok(self.buffer.editor.read_range(offset, length).await?)
+    }
+
+    /// A read whose result the page cache keeps. The bytes and the [page level](Self::get_page_level) are valid at its last poll.
+    pub async fn read_pages(&self, offset: u64, length: usize) -> Result<Bytes, Error> {
+        let (buffer, caller) = (&self.buffer, self.get_caller());
+        loop {
+            let level = self.get_page_level();
+            let _guards = (buffer.start_activity(Activity::Fill(level)), buffer.wait_for_level(&caller, level).await?);
+            let generation = self.get_generation();
+            self.record_read()?;
+            // The chunks that an abandoned read has requested still reach the chunk cache.
+            let (read, change) = (
+                pin!(buffer.editor.read_range(offset, length)),
+                pin!(buffer.wait_until(|| self.get_generation() != generation)),
+            );
+            if let Either::Left((result, _)) = select(read, change).await
+                && self.get_generation() == generation
+                && self.get_level() >= self.get_page_level()
+            {
+                return Ok(result?);
+            }
+        }
+    }
+
+    /// Changes with each edit, each change of version and each drop of the pages.
+    pub fn get_generation(&self) -> u64 {
+        self.buffer.lock_state().get_generation()
+    }
+
+    /// The bytes that `range` has now, whatever happens to the file later.
+    pub fn take_snapshot(&self, range: &Range<u64>) -> Result<Snapshot, Error> {
+        self.buffer.check_not_fenced()?;
+        self.record_read().map(|()| self.buffer.editor.take_snapshot(range))
+    }
+
+    /// `SEEK_HOLE` if `is_hole` is set, or else `SEEK_DATA`. Returns the size if there is no such offset before it.
+    pub async fn find_offset(&self, offset: u64, is_hole: bool) -> Result<u64, Error> {
+        self.prepare_read().await?;
+        Ok(self.buffer.editor.find_offset(offset, is_hole).await?)
+    }
+
+    async fn prepare_read(&self) -> Result<(), Error> {
+        if self.buffer.is_other_version_reported.get() {
+            Box::pin(self.get_attributes()).await?;
+        }
+        self.buffer.wait_for_resumption(&self.client, Level::None).await
+    }
+
+    fn record_read(&self) -> Result<(), Error> {
+        if !self.is_readable() {
+            return Err(Error::WrongAccessMode);
+        }
+        if self.has_locks() {
+            self.record_event(HandleEvent::ReadUnderLock);
+        }
+        Ok(())
+    }
+}
+
+impl Client {
+    /// Whether a [`File::read_pages`] of any file waits for a grant.
+    pub fn has_fill_without_grant(&self) -> bool {
+        let buffers = self.shared.open_files.list_all_buffers();
+        buffers.iter().any(|buffer| {
+            buffer.has_activity(|activity| matches!(activity, Activity::Fill(level) if level > buffer.get_level()))
+        })
+    }
+}

@@ -1,0 +1,179 @@
+//! The poll of one shard, through which a client renews its delegations, reports its watches and gets recalls.
+
+use std::cell::{Cell, RefCell};
+use std::collections::BTreeSet;
+use std::rc::Rc;
+
+use pandofs_protocol::timing::FILE_POLL_TIME;
+use pandofs_protocol::{BufferId, Call, FilePoll, FileRecalls, FileReport, Reply, Request, Response, Sequence};
+use pandofs_transport::{Service, ShardId};
+
+use super::buffer::Buffer;
+use crate::connection::{ATTEMPT_TIMEOUT, MAX_RETRY_DELAY};
+use crate::{Client, Credentials};
+
+/// Bounds the size of a poll.
+const MAX_REPORT_COUNT: usize = 1024;
+
+pub(super) struct Session {
+    shard: ShardId,
+    /// The highest id that a leader has given this session.
+    id: Cell<Option<Sequence>>,
+    received: Cell<Sequence>,
+    /// The buffers of which the leader can know.
+    watched_ids: RefCell<BTreeSet<BufferId>>,
+    /// The buffers for which the next poll has a [`FileReport::Watch`].
+    unreported_ids: RefCell<BTreeSet<BufferId>>,
+    reports: RefCell<Vec<FileReport>>,
+    is_polling: Cell<bool>,
+    is_report_scheduled: Cell<bool>,
+    is_watch_scheduled: Cell<bool>,
+}
+
+impl Client {
+    pub(super) fn get_session(&self, shard: ShardId) -> Rc<Session> {
+        let create_session = || Session {
+            shard,
+            id: Cell::new(None),
+            received: Cell::default(),
+            watched_ids: RefCell::default(),
+            unreported_ids: RefCell::default(),
+            reports: RefCell::default(),
+            is_polling: Cell::new(false),
+            is_report_scheduled: Cell::new(false),
+            is_watch_scheduled: Cell::new(false),
+        };
+        self.shared.open_files.sessions.borrow_mut().entry(shard).or_insert_with(|| Rc::new(create_session())).clone()
+    }
+
+    /// Names this client in `pandofs status` if it blocks other writers, such as `HOST:MOUNT_POINT`.
+    pub fn set_description(&self, description: String) {
+        self.shared.open_files.description.replace(description);
+    }
+}
+
+impl Buffer {
+    /// A file keeps its shard through revivals and conflict copies.
+    pub fn get_session(&self) -> Rc<Session> {
+        self.client.get_session(self.client.get_home_shard(self.get_inode()))
+    }
+
+    /// Has the leader watch the buffer soon, unless it does so already or the buffer has no page cache.
+    pub fn ensure_watch(&self) {
+        let session = self.get_session();
+        if self.has_cache() && (self.watch_session.get().is_none() || self.watch_session.get() < session.id.get()) {
+            session.unreported_ids.borrow_mut().insert(self.id);
+            if !session.is_watch_scheduled.replace(true) {
+                let client = self.client.clone();
+                self.client.get_runtime().spawn(async move {
+                    client.get_runtime().sleep(client.get_timeouts().watch_delay).await;
+                    session.is_watch_scheduled.set(false);
+                    session.send_reports(&client).await;
+                });
+            }
+        }
+    }
+}
+
+impl Session {
+    /// Call before the leader can learn of the buffer `id`.
+    pub fn start_watch(self: &Rc<Self>, client: &Client, id: BufferId) {
+        self.watched_ids.borrow_mut().insert(id);
+        if !self.is_polling.replace(true) {
+            client.get_runtime().spawn(self.clone().run_polls(client.clone()));
+        }
+    }
+
+    /// The report goes with the next poll.
+    pub fn end_watch(self: &Rc<Self>, client: &Client, id: BufferId) {
+        self.unreported_ids.borrow_mut().remove(&id);
+        if self.watched_ids.borrow_mut().remove(&id) {
+            self.reports.borrow_mut().push(FileReport::Unwatch { buffer: id });
+        }
+        if self.reports.borrow().len() == MAX_REPORT_COUNT {
+            self.schedule_reports(client);
+        }
+    }
+
+    pub fn send_report(self: &Rc<Self>, client: &Client, report: FileReport) {
+        self.reports.borrow_mut().push(report);
+        self.schedule_reports(client);
+    }
+
+    fn schedule_reports(self: &Rc<Self>, client: &Client) {
+        if !self.is_report_scheduled.replace(true) {
+            let (session, sender) = (self.clone(), client.clone());
+            client.get_runtime().spawn(async move {
+                session.is_report_scheduled.set(false);
+                session.send_reports(&sender).await;
+            });
+        }
+    }
+
+    /// After a failure, the reports go with the next poll.
+    pub async fn send_reports(self: &Rc<Self>, client: &Client) {
+        while self.has_reports() && self.send_poll(client, None).await.is_some() {}
+    }
+
+    fn has_reports(&self) -> bool {
+        !self.reports.borrow().is_empty() || !self.unreported_ids.borrow().is_empty()
+    }
+
+    async fn run_polls(self: Rc<Self>, client: Client) {
+        while !self.watched_ids.borrow().is_empty() {
+            let Some(reply) = self.send_poll(&client, Some(self.received.get())).await else {
+                client.get_runtime().sleep_with_jitter(MAX_RETRY_DELAY).await;
+                continue;
+            };
+            for recall in reply.recalls {
+                if recall.sequence > self.received.get() {
+                    self.received.set(recall.sequence);
+                    client.start_recall(&self, recall);
+                }
+            }
+        }
+        self.is_polling.set(false);
+        self.send_reports(&client).await;
+    }
+
+    /// Returns `None` if no leader has replied.
+    async fn send_poll(self: &Rc<Self>, client: &Client, received: Option<Sequence>) -> Option<FileRecalls> {
+        let (table, shard) = (&client.shared.open_files, self.shard);
+        let report_count = self.reports.borrow().len().min(MAX_REPORT_COUNT);
+        let reports = Vec::from_iter(self.reports.borrow_mut().drain(..report_count));
+        let unreported_ids = std::iter::from_fn(|| self.unreported_ids.borrow_mut().pop_first());
+        let buffers = Vec::from_iter(unreported_ids.filter_map(|id| table.get_buffer(id)).take(MAX_REPORT_COUNT));
+        let watches = buffers.iter().map(|buffer| {
+            self.start_watch(client, buffer.id);
+            let state = buffer.lock_state();
+            let (known, has_pages) = (state.get_visible_token(), state.handles.has_reader());
+            FileReport::Watch { inode: state.get_base().inode, buffer: buffer.id, known, has_pages }
+        });
+        let poll = FilePoll {
+            shard,
+            ticket: table.allocate_ticket(),
+            reports: reports.iter().copied().chain(watches).collect(),
+            received,
+            session: self.id.get(),
+            description: table.description.borrow().clone(),
+        };
+        let request = Request {
+            holder: Some(client.get_holder_id()),
+            ..Request::new(Credentials::ROOT, None, Call::PollFiles(poll))
+        };
+        let timeout = ATTEMPT_TIMEOUT + if received.is_some() { FILE_POLL_TIME } else { Default::default() };
+        let response =
+            client.get_router().call_leader(client.get_site(), shard, Service::Namespace, &request, timeout).await;
+        let Ok(Response::Reply(Reply::Recalls(reply))) = response else {
+            self.reports.borrow_mut().extend(reports);
+            self.unreported_ids.borrow_mut().extend(buffers.iter().map(|buffer| buffer.id));
+            return None;
+        };
+        buffers.iter().for_each(|buffer| buffer.watch_session.update(|known| known.max(Some(reply.session))));
+        if self.id.replace(self.id.get().max(Some(reply.session))) != Some(reply.session) {
+            let watched_ids = self.watched_ids.borrow().clone();
+            watched_ids.into_iter().filter_map(|id| table.get_buffer(id)).for_each(|buffer| buffer.ensure_watch());
+        }
+        Some(reply)
+    }
+}

@@ -1,0 +1,189 @@
+//! The buffers of one client.
+
+use std::cell::{Cell, OnceCell, RefCell};
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BTreeSet};
+use std::rc::{Rc, Weak};
+use std::sync::Arc;
+
+use pandofs_protocol::{BufferId, HolderId, Sequence};
+use pandofs_runtime::HashMap;
+use pandofs_transport::ShardId;
+use tokio::sync::{Notify, oneshot};
+
+use super::ClientTimeouts;
+use super::buffer::Buffer;
+use super::session::Session;
+use super::shared_file::EditCounter;
+use crate::file_clock::FileClock;
+use crate::{Client, Inode, LeaseKey, ThreadId, get_inode_key};
+
+type ProcessComparison = Box<dyn Fn(ThreadId, ThreadId) -> bool>;
+
+pub(crate) struct OpenFiles {
+    pub(super) timeouts: Cell<ClientTimeouts>,
+    pub(super) counter: Arc<EditCounter>,
+    last_ticket: Cell<u64>,
+    buffers: RefCell<BTreeMap<BufferId, Rc<Buffer>>>,
+    /// By the lease key of their current inode. An inode has several buffers if they show different versions.
+    buffers_by_key: RefCell<HashMap<LeaseKey, Vec<Rc<Buffer>>>>,
+    /// These sets include all buffers with edits, with mappable handles, and of present or former conflict copies.
+    pub(super) dirty_ids: RefCell<BTreeSet<BufferId>>,
+    pub(super) mappable_ids: RefCell<BTreeSet<BufferId>>,
+    pub(super) copy_ids: RefCell<BTreeSet<BufferId>>,
+    /// The buffers whose delegations the next batch returns.
+    pub(super) idle_ids: RefCell<BTreeSet<BufferId>>,
+    /// The ids that running opens have sent, and that have no buffer yet. Each has the last recall that was answered for it.
+    pub(super) opening_ids: RefCell<BTreeMap<BufferId, Sequence>>,
+    pub(super) open_finished: Notify,
+    /// Alive while a transaction runs that is not stalled.
+    pub(super) transaction_slot: RefCell<Weak<()>>,
+    /// Notified when a transaction or a probe ends or stalls, and when edits are discarded.
+    pub(super) commits_changed: Notify,
+    /// Set once any handle has had a page cache.
+    pub(super) uses_page_caches: Cell<bool>,
+    pub(super) is_same_process: OnceCell<ProcessComparison>,
+    pub(super) description: RefCell<String>,
+    pub(super) sessions: RefCell<BTreeMap<ShardId, Rc<Session>>>,
+}
+
+impl OpenFiles {
+    /// The tickets of a restarted process must be higher than those of its predecessor, so they start at `wall_time`.
+    pub fn new(clock: Arc<FileClock>, wall_time: u64) -> Self {
+        Self {
+            timeouts: Cell::default(),
+            counter: Arc::new(EditCounter::new(clock)),
+            last_ticket: Cell::new(wall_time),
+            buffers: RefCell::default(),
+            buffers_by_key: RefCell::default(),
+            dirty_ids: RefCell::default(),
+            mappable_ids: RefCell::default(),
+            copy_ids: RefCell::default(),
+            idle_ids: RefCell::default(),
+            opening_ids: RefCell::default(),
+            open_finished: Notify::new(),
+            transaction_slot: RefCell::default(),
+            commits_changed: Notify::new(),
+            uses_page_caches: Cell::new(false),
+            is_same_process: OnceCell::new(),
+            sessions: RefCell::default(),
+            description: RefCell::default(),
+        }
+    }
+
+    /// Also numbers buffers and handles.
+    pub(super) fn allocate_ticket(&self) -> u64 {
+        self.last_ticket.update(|ticket| ticket + 1);
+        self.last_ticket.get()
+    }
+
+    pub fn is_open(&self, inode: Inode) -> bool {
+        self.list_buffers(inode).iter().any(|buffer| !buffer.lock_state().handles.is_empty())
+    }
+
+    pub fn has_writers(&self, inode: Inode) -> bool {
+        self.list_buffers(inode).iter().any(|buffer| buffer.lock_state().has_writers())
+    }
+
+    pub(super) fn get_buffer(&self, id: BufferId) -> Option<Rc<Buffer>> {
+        self.buffers.borrow().get(&id).cloned()
+    }
+
+    /// The buffer that a new handle of `inode` would try first.
+    pub(super) fn find_buffer(&self, inode: Inode) -> Option<Rc<Buffer>> {
+        self.list_buffers(inode).into_iter().next()
+    }
+
+    /// Those that are not fenced. New handles try them in this order, so that they share the bytes of the writers.
+    pub(super) fn list_buffers(&self, inode: Inode) -> Vec<Rc<Buffer>> {
+        let mut buffers = self.list_buffers_of_key(get_inode_key(inode).lease);
+        buffers.retain(|buffer| buffer.get_inode() == inode && buffer.check_not_fenced().is_ok());
+        buffers.sort_by_key(|buffer| {
+            let state = buffer.lock_state();
+            Reverse((state.can_become_visible(), state.is_savable(), state.has_writers(), buffer.id))
+        });
+        buffers
+    }
+
+    pub(super) fn list_buffers_of_key(&self, key: LeaseKey) -> Vec<Rc<Buffer>> {
+        self.buffers_by_key.borrow().get(&key).cloned().unwrap_or_default()
+    }
+
+    pub(super) fn list_all_buffers(&self) -> Vec<Rc<Buffer>> {
+        self.buffers.borrow().values().cloned().collect()
+    }
+
+    /// The buffers of `ids` for which `is_member` holds. The other ids are removed.
+    pub(super) fn list_members(
+        &self,
+        ids: &RefCell<BTreeSet<BufferId>>,
+        is_member: impl Fn(&Buffer) -> bool,
+    ) -> Vec<Rc<Buffer>> {
+        let mut members = Vec::new();
+        ids.borrow_mut().retain(|&id| {
+            self.get_buffer(id).filter(|buffer| is_member(buffer)).map(|buffer| members.push(buffer)).is_some()
+        });
+        members
+    }
+
+    pub(super) fn insert_buffer(&self, buffer: &Rc<Buffer>) {
+        self.buffers.borrow_mut().insert(buffer.id, buffer.clone());
+        self.buffers_by_key
+            .borrow_mut()
+            .entry(get_inode_key(buffer.get_inode()).lease)
+            .or_default()
+            .push(buffer.clone());
+    }
+
+    /// Returns whether `buffer` was listed.
+    pub(super) fn remove_buffer(&self, buffer: &Buffer) -> bool {
+        let (key, mut table) = (get_inode_key(buffer.get_inode()).lease, self.buffers_by_key.borrow_mut());
+        if let Some(buffers) = table.get_mut(&key) {
+            buffers.retain(|other| other.id != buffer.id);
+            if buffers.is_empty() {
+                table.remove(&key);
+            }
+        }
+        self.buffers.borrow_mut().remove(&buffer.id).is_some()
+    }
+}
+
+impl Client {
+    pub fn set_timeouts(&self, timeouts: ClientTimeouts) {
+        self.shared.open_files.timeouts.set(timeouts);
+    }
+
+    pub fn get_holder_id(&self) -> HolderId {
+        self.shared.connection.holder.get()
+    }
+
+    /// Lets a restarted process continue as the holder of its predecessor's delegations. Call it before any other call.
+    pub fn set_holder_id(&self, holder: HolderId) {
+        self.shared.connection.holder.set(holder);
+    }
+
+    /// Tells which threads belong to one process, for [`ClientTimeouts::first_write`]. By default all do.
+    pub fn set_process_comparison(&self, is_same_process: ProcessComparison) {
+        self.shared.open_files.is_same_process.get_or_init(|| is_same_process);
+    }
+
+    pub(super) fn get_timeouts(&self) -> ClientTimeouts {
+        self.shared.open_files.timeouts.get()
+    }
+
+    /// Runs `task` to its end, even if the returned future is dropped. A program waits for it before it exits.
+    pub(super) fn run_detached<T: 'static, F: Future<Output = T> + 'static>(
+        &self,
+        task: F,
+    ) -> impl Future<Output = T> + use<T, F> {
+        let (sender, receiver) = oneshot::channel();
+        self.get_router().spawn_cleanup(async move { drop(sender.send(task.await)) });
+        async move {
+            match receiver.await {
+                Ok(output) => output,
+                // The runtime is stopping, and is about to drop the caller too.
+                Err(_) => std::future::pending().await,
+            }
+        }
+    }
+}

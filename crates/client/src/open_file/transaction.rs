@@ -1,0 +1,313 @@
+//! Commits the edits of several buffers at once.
+//!
+//! A transaction runs as a task until its outcome is known, and leaves that in the states of its buffers.
+
+use std::cell::RefCell;
+use std::pin::pin;
+use std::rc::Rc;
+
+use futures_util::FutureExt;
+use futures_util::future::join_all;
+use pandofs_chunks::Manifest;
+use pandofs_protocol::{
+    CommitResult, CommitTarget, Disposition, Epoch, FileCommit, FileReference, NewContent, NewVersion, Refusal,
+};
+use pandofs_runtime::probe;
+
+use super::buffer::{Activity, Buffer};
+use super::state::{AccessEvent, EditBatch, Failure, Level, Linkage};
+use crate::error::expect_reply;
+use crate::{Attributes, Client, Error, NamespaceError, TimeUpdate};
+
+/// A buffer whose chunks are durable, and its part of the call.
+struct Member {
+    buffer: Rc<Buffer>,
+    commit: FileCommit,
+    manifest: Option<Manifest>,
+}
+
+/// Keeps further transactions from starting, until it is emptied.
+type Slot = RefCell<Option<Rc<()>>>;
+
+impl Client {
+    /// Takes the edits of `buffers` before it returns. Each must have a delegation, and no running commit.
+    pub(super) fn start_transaction(&self, buffers: Vec<Rc<Buffer>>, slot: Option<Rc<()>>) {
+        probe!("client.files_committed_together" if buffers.len() > 1);
+        let (client, slot) = (self.clone(), RefCell::new(slot));
+        let mut task = Box::pin(async move {
+            buffers.iter().for_each(|buffer| buffer.is_committing.set(true));
+            if let Some(members) = client.flush_buffers(&buffers, &slot).await {
+                client.commit_members(members, &slot).await;
+            }
+            slot.take();
+            buffers.iter().for_each(|buffer| buffer.end_commit());
+        });
+        if task.as_mut().now_or_never().is_none() {
+            self.get_runtime().spawn_boxed(task);
+        }
+    }
+
+    /// Returns `None` if a buffer is now stalled, or has been fenced or discarded.
+    async fn flush_buffers(&self, buffers: &[Rc<Buffer>], slot: &Slot) -> Option<Vec<Member>> {
+        let uploading = RefCell::new(buffers.to_vec());
+        let start_flush = |buffer| {
+            let (buffer, uploading): (&Rc<Buffer>, _) = (buffer, &uploading);
+            let batch = buffer.lock_state().start_commit();
+            let flush = batch.map(|batch| (batch, buffer.editor.flush()));
+            async move {
+                let result = match flush {
+                    Some((batch, flush)) => flush.await.map(|manifest| Some((batch, manifest))),
+                    None => Ok(None),
+                };
+                uploading.borrow_mut().retain(|other| other.id != buffer.id);
+                result.inspect_err(|&error| buffer.record_failure(error.into())).ok()
+            }
+        };
+        let mut flushes = pin!(join_all(buffers.iter().map(start_flush)));
+        let results = match self.get_runtime().run_with_timeout(self.get_timeouts().stall, &mut flushes).await {
+            Ok(results) => results,
+            // Giving up again would starve a file whose uploads are always slow.
+            Err(_) if buffers.len() == 1 || uploading.borrow().iter().all(|buffer| buffer.has_passed_probe.get()) => {
+                self.mark_stalled(buffers, slot);
+                flushes.await
+            }
+            Err(_) => {
+                self.mark_stalled(uploading.borrow().iter(), slot);
+                return None;
+            }
+        };
+        let results = results.into_iter().collect::<Option<Vec<_>>>()?;
+        let get_epoch = |(buffer, result): (&Rc<Buffer>, &Option<_>)| {
+            buffer.get_epoch().filter(|_| result.is_none() || buffer.is_savable())
+        };
+        let epochs = buffers.iter().zip(&results).map(get_epoch).collect::<Option<Vec<_>>>()?;
+        Some(
+            buffers
+                .iter()
+                .zip(epochs)
+                .zip(results)
+                .map(|((buffer, epoch), result)| buffer.create_member(epoch, result))
+                .collect(),
+        )
+    }
+
+    fn mark_stalled<'a>(&self, buffers: impl IntoIterator<Item = &'a Rc<Buffer>>, slot: &Slot) {
+        probe!("client.file_stalled");
+        buffers.into_iter().for_each(|buffer| buffer.lock_state().set_stalled(true));
+        slot.take();
+        self.shared.open_files.commits_changed.notify_waiters();
+    }
+
+    async fn commit_members(&self, mut members: Vec<Member>, slot: &Slot) {
+        let result = {
+            let mut call = pin!(self.resolve_commit(&members));
+            match self.get_runtime().run_with_timeout(self.get_timeouts().stall, &mut call).await {
+                Ok(result) => result,
+                Err(_) => {
+                    self.mark_stalled(members.iter().map(|member| &member.buffer), slot);
+                    call.await
+                }
+            }
+        };
+        match result {
+            Ok(CommitResult::Committed(files)) => {
+                members.into_iter().zip(files).for_each(|(member, file)| member.apply_commit(file))
+            }
+            Ok(CommitResult::Refused(refusals)) => {
+                let mut revivals = Vec::new();
+                for (index, mut member) in members.drain(..).enumerate() {
+                    let refusal = refusals.iter().find(|(refused_index, _)| *refused_index == index);
+                    if member.handle_refusal(refusal.map(|(_, refusal)| refusal)).await {
+                        revivals.push(member);
+                    }
+                }
+                for member in revivals {
+                    Box::pin(member.buffer.get_writer().commit_members(vec![member], slot)).await;
+                }
+            }
+            Err(error) => members.iter().for_each(|member| member.buffer.record_failure(error)),
+        }
+    }
+
+    /// Repeats the call, with its request id, until its outcome is known or no longer recorded.
+    async fn resolve_commit(&self, members: &[Member]) -> Result<CommitResult, Error> {
+        let mut call = self.create_commit_call(members.iter().map(|member| member.commit.clone()).collect());
+        loop {
+            match self.shared.connection.send_call(&mut call).await {
+                // Repeating the edits could duplicate appends, and omitting them could leave a gap.
+                Err(error @ Error::OutcomeUnknown { .. }) if call.has_expired => {
+                    members.iter().for_each(|member| member.buffer.fence_handles(Error::Fenced));
+                    return Err(error);
+                }
+                Err(error @ Error::OutcomeUnknown { .. }) => {
+                    members.iter().for_each(|member| member.buffer.record_failure(error))
+                }
+                result => return expect_reply!(result?, Commits),
+            }
+            self.get_runtime().sleep(self.get_timeouts().retry_delay).await;
+        }
+    }
+}
+
+impl Member {
+    fn apply_commit(self, attributes: Option<Attributes>) {
+        let Self { buffer, commit, manifest } = self;
+        if let Some((attributes, manifest)) = attributes.zip(manifest) {
+            probe!("client.open_file_revived" if commit.version.as_ref().is_some_and(|version| version.target != CommitTarget::File));
+            buffer.follow_inode(attributes);
+            let shown = buffer.shared.get_attributes();
+            let mut state = buffer.lock_state();
+            state.finish_commit(attributes, manifest == buffer.editor.get_base());
+            buffer.editor.mark_committed(manifest);
+            drop(state);
+            buffer.has_edits_in_base.set(false);
+            buffer.has_passed_probe.set(false);
+            buffer.record_base_change();
+            if (Attributes { version: shown.version, ..buffer.shared.get_attributes() }) != shown {
+                buffer.expire_attributes();
+            }
+        }
+        if let Some((holder, _)) = commit.locks {
+            buffer.register_locks(buffer.get_inode(), holder);
+        }
+        buffer.handle_access_event(AccessEvent::CommitResolved { is_applied: true });
+    }
+
+    /// `refusal` is `None` if the call was refused for no reason of this file. Returns whether the commit is now a revival,
+    /// which must be sent alone.
+    async fn handle_refusal(&mut self, refusal: Option<&Refusal>) -> bool {
+        let buffer = &self.buffer;
+        let (target, lock_holder) = self
+            .commit
+            .version
+            .as_ref()
+            .map_or((&CommitTarget::File, None), |version| (&version.target, version.lock_holder));
+        let is_unlinked = buffer.lock_state().get_linkage() != Linkage::Linked;
+        let next_target = match (refusal, target) {
+            // The node has recreated an ancestor.
+            (None, CommitTarget::Revival(_)) => Some(target.clone()),
+            (Some(Refusal::Deleted(location)), CommitTarget::File) if !location.is_local_unlink => {
+                Some(CommitTarget::Revival(None))
+            }
+            (Some(Refusal::Failed(NamespaceError::StaleInode)), CommitTarget::File | CommitTarget::Revival(None))
+                if !is_unlinked =>
+            {
+                Some(CommitTarget::Revival(Some(buffer.describe_purged_file(true))))
+            }
+            (
+                Some(Refusal::Failed(
+                    NamespaceError::NotFound | NamespaceError::StaleInode | NamespaceError::AccessDenied,
+                )),
+                CommitTarget::Revival(Some(purged)),
+            ) if purged.location.is_some() => Some(CommitTarget::Revival(Some(buffer.describe_purged_file(false)))),
+            _ => None,
+        };
+        if let Some((version, target)) = self.commit.version.as_mut().zip(next_target) {
+            version.target = target;
+            version.credentials = buffer.get_writer().credentials;
+            return buffer.is_savable();
+        }
+        match refusal {
+            // The parent for a revival has just been deleted.
+            None | Some(Refusal::Failed(NamespaceError::NotFound)) => {}
+            Some(Refusal::Fenced) => buffer.lose_delegation(),
+            Some(Refusal::Deleted(location)) if !location.is_local_unlink => {}
+            Some(Refusal::Deleted(_)) => buffer.lock_state().set_linkage(Linkage::Private),
+            Some(Refusal::Failed(NamespaceError::StaleInode)) if is_unlinked => {
+                buffer.lock_state().set_linkage(Linkage::Private)
+            }
+            Some(&Refusal::Failed(NamespaceError::OutdatedChunks { required })) => {
+                probe!("client.commit_outdated");
+                buffer.editor.require_epochs(required);
+            }
+            Some(Refusal::Failed(NamespaceError::AlreadyRevived)) => {
+                buffer.check_location(&buffer.get_writer()).await.unwrap_or_else(|error| buffer.record_failure(error))
+            }
+            // A release has overtaken the call.
+            Some(Refusal::Failed(NamespaceError::LocksLost))
+                if lock_holder != buffer.get_locks().get_registration() => {}
+            Some(&Refusal::Failed(error)) => {
+                buffer.observe_error(error.into());
+                buffer.record_failure(error.into());
+            }
+        }
+        false
+    }
+}
+
+impl Buffer {
+    fn create_member(self: &Rc<Self>, epoch: Epoch, flush: Option<(EditBatch, Manifest)>) -> Member {
+        let disposition = self.choose_disposition();
+        let version = flush.as_ref().map(|(batch, manifest)| self.describe_version(batch, manifest));
+        let locks = (disposition == Disposition::Return).then(|| self.describe_granted_locks()).flatten();
+        let base = Some(self.lock_state().get_base_version());
+        let commit =
+            FileCommit { file: FileReference { base, ..self.get_reference() }, epoch, version, disposition, locks };
+        self.handle_access_event(AccessEvent::CommitSent(disposition));
+        Member { buffer: self.clone(), commit, manifest: flush.map(|(_, manifest)| manifest) }
+    }
+
+    fn choose_disposition(&self) -> Disposition {
+        let has_activity = |expected| self.has_activity(|activity| activity == expected);
+        let has_waiter = has_activity(Activity::Waiter(Level::Write)) || has_activity(Activity::Waiter(Level::Map));
+        let (has_locks, state) = (self.has_granted_locks(), self.lock_state());
+        let can_have_pages = self.has_cache() && state.handles.has_reader();
+        let is_closed = state.handles.count_writers() <= usize::from(has_activity(Activity::Close));
+        if state.check_not_fenced().is_err() {
+            Disposition::Return
+        } else if state.has_new_edits() || has_activity(Activity::Edit) {
+            Disposition::Keep
+        } else if has_activity(Activity::Return) {
+            Disposition::Return
+        } else if !is_closed || has_waiter {
+            Disposition::Keep
+        } else if !can_have_pages
+            && !(has_activity(Activity::Close)
+                && (self.has_cache() && state.get_last_batch().is_some_and(|batch| batch.may_continue_append)
+                    || has_locks))
+        {
+            Disposition::Return
+        } else if has_locks {
+            Disposition::Keep
+        } else {
+            Disposition::Idle
+        }
+    }
+
+    /// `manifest` is the result of the editor's last flush.
+    pub fn describe_version(&self, batch: &EditBatch, manifest: &Manifest) -> Box<NewVersion> {
+        // All the groups of each writer can exceed the size of a message.
+        let (mut credentials, file_gid) = (batch.writer.clone(), self.lock_state().get_base().gid);
+        credentials.groups.retain(|&gid| gid == file_gid);
+        Box::new(NewVersion {
+            credentials,
+            content: NewContent {
+                manifest: manifest.to_bytes(),
+                mtime: TimeUpdate::At(batch.mtime),
+                epochs: self.editor.get_flushed_epochs(),
+            },
+            target: CommitTarget::File,
+            keeps_base: batch.keeps_base,
+            is_rewrite: batch.is_rewrite,
+            lock_holder: self.get_locks().get_registration(),
+            atime: batch.atime,
+            ctime: TimeUpdate::At(batch.ctime),
+            is_mtime_explicit: batch.is_mtime_explicit,
+        })
+    }
+
+    pub fn record_failure(&self, error: Error) {
+        let table = self.get_table();
+        self.lock_state().record_failure(Failure { error, number: table.counter.allocate_number() });
+        table.commits_changed.notify_waiters();
+    }
+
+    /// Edits that the commit has not saved stay in the buffer.
+    pub fn end_commit(self: &Rc<Self>) {
+        self.lock_state().abort_commit();
+        self.is_committing.set(false);
+        self.handle_access_event(AccessEvent::CommitResolved { is_applied: false });
+        self.get_table().commits_changed.notify_waiters();
+        self.schedule_idle_return();
+    }
+}

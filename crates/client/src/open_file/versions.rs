@@ -1,0 +1,145 @@
+//! Moves a buffer to the versions that other clients have committed.
+//!
+//! A *branch* is a version and those that this site has written on it, each on the previous one. A buffer with writers follows
+//! only its branch, so that it never blends in the bytes of another site. Any other follows the visible version.
+
+use std::rc::Rc;
+use std::time::Duration;
+
+use pandofs_chunks::Manifest;
+use pandofs_protocol::{AccessLevel, BranchTip, FileGrant, OpenFile};
+use pandofs_runtime::probe;
+
+use super::acquisition::Caller;
+use super::buffer::{Activity, Buffer};
+use super::state::{AccessEvent, Linkage, Mover};
+use crate::{Attributes, Error};
+
+impl Buffer {
+    /// Like [`Self::fetch_version`], but the future may be dropped.
+    pub fn start_refresh(
+        self: &Rc<Self>,
+        caller: &Caller,
+        mover: Option<Mover>,
+    ) -> impl Future<Output = Result<(), Error>> + use<> {
+        let (buffer, caller, activity) = (self.clone(), caller.clone(), self.start_activity(Activity::Other));
+        self.client.run_detached(async move {
+            let _activity = activity;
+            buffer.fetch_version(&caller, AccessLevel::Committed, mover).await
+        })
+    }
+
+    /// Moves to the current version, and obtains `level`, which is below a delegation. With a `mover`, the buffer leaves its
+    /// branch if another site has overwritten that, and its handles permit it.
+    pub async fn fetch_version(
+        self: &Rc<Self>,
+        caller: &Caller,
+        level: AccessLevel,
+        mover: Option<Mover>,
+    ) -> Result<(), Error> {
+        loop {
+            self.check_not_fenced()?;
+            let (request, change_count) =
+                (caller.create_request(self.get_reference(), level), self.base_change_count.get());
+            let result = caller.wait_for_grant(request, || true).await.inspect_err(|&error| self.observe_error(error));
+            let (grant, sent_at) = result?.ok_or(Error::UnexpectedReply)?;
+            // The first writable handle has chosen the branch since the request.
+            let has_new_branch = request.file.base.is_none() && self.lock_state().has_writers();
+            if !has_new_branch && self.adopt_versions(&grant, change_count, mover).await? {
+                return self.accept_grant(&FileGrant { delegation: None, level, ..grant }, sent_at);
+            }
+            // A commit or a grant has overtaken the reply, and so has told the current version.
+            if !has_new_branch && mover.is_none() && self.get_epoch().is_some() {
+                return Ok(());
+            }
+        }
+    }
+
+    /// Returns `false`, without effect, if the base has changed since `change_count`, at which `grant` was requested.
+    pub async fn adopt_versions(
+        self: &Rc<Self>,
+        grant: &FileGrant,
+        change_count: u64,
+        mover: Option<Mover>,
+    ) -> Result<bool, Error> {
+        let is_outdated = || self.base_change_count.get() != change_count;
+        let Some(visible) = &grant.visible else { return Ok(!is_outdated()) };
+        let mut suspension = None;
+        if self.select_version(visible, &grant.tip, mover).is_some() {
+            // The version can be that of the running commit.
+            self.wait_until(|| !self.is_committing.get() || is_outdated()).await;
+            if !is_outdated() {
+                suspension = Some(self.suspend_and_drop_pages().await);
+                self.wait_until(|| !self.is_committing.get() || is_outdated()).await;
+            }
+        }
+        self.check_not_fenced()?;
+        if is_outdated() {
+            return Ok(false);
+        }
+        self.follow_inode(visible.attributes);
+        // The pages can have had stores, which are edits now.
+        if let Some((target, is_move)) = self.select_version(visible, &grant.tip, mover) {
+            self.replace_base(target, is_move)?;
+        }
+        self.lock_state().observe_visible_version(visible.attributes);
+        *self.shared.lease_end.lock() = Duration::ZERO;
+        drop(suspension);
+        Ok(true)
+    }
+
+    /// The version that must replace the base, if any, and whether it is on another branch.
+    fn select_version<'a>(
+        &self,
+        visible: &'a OpenFile,
+        tip: &'a BranchTip,
+        mover: Option<Mover>,
+    ) -> Option<(&'a OpenFile, bool)> {
+        let state = self.lock_state();
+        let may_move = !state.is_dirty() && mover.is_some_and(|mover| state.handles.permit_move(mover));
+        let selection = match tip {
+            _ if state.is_pinned() || state.is_dirty() && state.get_linkage() == Linkage::Private => None,
+            BranchTip::Visible => Some((visible, false)),
+            _ if !state.has_writers() => Some((visible, false)),
+            BranchTip::Concurrent(file) => Some((&**file, false)),
+            BranchTip::Base { is_overwritten } => {
+                (*is_overwritten && may_move && visible.attributes.link_count > 0).then_some((visible, true))
+            }
+        };
+        selection.filter(|(file, _)| file.content.version != state.get_base_version())
+    }
+
+    /// The buffer must have no pages and no running commit.
+    fn replace_base(self: &Rc<Self>, target: &OpenFile, is_move: bool) -> Result<(), Error> {
+        let decoded = Manifest::decode(target.content.manifest.clone()).map_err(Error::from);
+        let (manifest, old_size) = (decoded.inspect_err(|&error| self.fence_handles(error))?, self.editor.get_size());
+        if self.is_savable() {
+            // Another writer has evicted this buffer, and has committed. Only appends keep their meaning on its version.
+            self.lose_delegation();
+            if !self.editor.has_only_appends() || self.has_edits_in_base.get() {
+                self.fence_and_save_copy();
+            }
+            self.check_not_fenced()?;
+            probe!("client.appends_moved_after_eviction");
+        }
+        let mut state = self.lock_state();
+        self.editor.rebase(manifest);
+        self.trust_local_chunks(&target.content);
+        state.replace_base(Attributes { version: Some(target.content.version), ..target.attributes });
+        state.access.handle_event(AccessEvent::DelegationDoubted, self.get_time());
+        if is_move {
+            state.handles.record_move(target.attributes.size);
+        }
+        drop(state);
+        self.record_base_change();
+        self.list_caches().iter().for_each(|cache| cache.record_replacement(old_size, self.editor.get_size()));
+        self.expire_attributes();
+        Ok(())
+    }
+
+    /// Outdates the replies to all earlier requests for the file.
+    pub fn record_base_change(&self) {
+        self.base_change_count.update(|count| count + 1);
+        self.client.shared.files.record_change(self.get_inode());
+    }
+}

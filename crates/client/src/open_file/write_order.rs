@@ -1,0 +1,343 @@
+//! Commits the unsaved edits of all files before, or together with, a change that others can see.
+//!
+//! If a program writes two files in turn, each has edits that depend on the other's. So they are committed in one transaction.
+//! A client has one such transaction in flight, which its callers share.
+//!
+//! A file is *stalled* if its commit has failed or is slow. It then delays only the changes of the users who have had it open
+//! since its edits, and *blocks* their later edits of other files. A *probe* tests whether it can be saved again.
+
+use std::rc::Rc;
+use std::time::Duration;
+
+use futures_util::future::join_all;
+use pandofs_protocol::Disposition;
+use pandofs_protocol::limits::MAX_GROUP_COMMIT_COUNT;
+
+use super::buffer::{Activity, ActivityGuard, Buffer};
+use super::state::Level;
+use crate::connection::CALL_TIMEOUT;
+use crate::{Client, Error, ThreadId};
+
+/// The maximum delay before a refused commit is repeated grows by this much with each attempt.
+const RETRY_DELAY_STEP: Duration = Duration::from_micros(500);
+
+/// What one call waits for.
+pub(crate) struct Barrier {
+    goal: Goal,
+    /// Not set for an edit, for which the kernel can have locked pages.
+    collects_stores: bool,
+}
+
+enum Goal {
+    /// A change by this user follows. A removal has no user: it can free space, and so waits for no stalled file.
+    Change(Option<u32>),
+    AllFiles,
+    Save(Rc<Buffer>),
+    /// A recall, which no other stalled file delays.
+    Recall(Rc<Buffer>, Disposition),
+}
+
+impl Barrier {
+    pub(crate) fn for_change(uid: Option<u32>) -> Self {
+        Self { goal: Goal::Change(uid), collects_stores: true }
+    }
+
+    pub(super) fn for_save(buffer: &Rc<Buffer>) -> Self {
+        Self { goal: Goal::Save(buffer.clone()), collects_stores: true }
+    }
+
+    /// With [`Disposition::Return`], the buffer must be suspended and have no pages.
+    pub(super) fn for_recall(buffer: &Rc<Buffer>, disposition: Disposition) -> Self {
+        Self { goal: Goal::Recall(buffer.clone(), disposition), collects_stores: true }
+    }
+
+    pub(super) fn with_stores(self, collects_stores: bool) -> Self {
+        Self { collects_stores, ..self }
+    }
+
+    fn get_target(&self) -> Option<&Rc<Buffer>> {
+        match &self.goal {
+            Goal::Save(buffer) | Goal::Recall(buffer, _) => Some(buffer),
+            Goal::Change(_) | Goal::AllFiles => None,
+        }
+    }
+
+    fn is_target(&self, file: &DirtyFile) -> bool {
+        self.get_target().is_some_and(|target| target.id == file.buffer.id)
+    }
+
+    /// Splits `files` into those that the next transaction commits, and those that must pass a probe before the barrier ends.
+    /// `last_number` is that of the last edit before the call.
+    fn plan_commit<'a>(&self, files: &'a [DirtyFile], mut last_number: u64) -> [Vec<&'a DirtyFile>; 2] {
+        let stalled = Vec::from_iter(files.iter().filter(|file| file.is_stalled));
+        let target = files.iter().find(|file| self.is_target(file) && file.first_number <= last_number);
+        if self.get_target().is_some() && target.is_none() {
+            return Default::default();
+        }
+        let is_recalled = |file| matches!(self.goal, Goal::Recall(..)) && self.is_target(file);
+        let is_required = |file: &&DirtyFile| match self.goal {
+            Goal::Change(uid) => file.first_number <= last_number && uid.is_some_and(|uid| file.delays_user(uid)),
+            Goal::AllFiles => file.first_number <= last_number,
+            Goal::Save(_) => self.is_target(file) || target.is_some_and(|target| file.blocks(target)),
+            Goal::Recall(..) => self.is_target(file),
+        };
+        let required = Vec::from_iter(stalled.iter().copied().filter(is_required));
+        // A commit saves all edits of a file, also those after the call, and so needs what those depend on.
+        let mut members = Vec::new();
+        for file in files
+            .iter()
+            .filter(|file| !file.is_stalled && (is_recalled(file) || !stalled.iter().any(|other| other.blocks(file))))
+        {
+            if file.first_number <= last_number && members.len() < MAX_GROUP_COMMIT_COUNT {
+                last_number = last_number.max(file.last_number);
+                members.push(file);
+            }
+        }
+        members.sort_by_key(|file| !self.is_target(file));
+        [members, required]
+    }
+}
+
+/// A buffer with savable edits.
+struct DirtyFile {
+    buffer: Rc<Buffer>,
+    first_number: u64,
+    last_number: u64,
+    writer_uid: u32,
+    is_stalled: bool,
+}
+
+impl DirtyFile {
+    fn new(buffer: Rc<Buffer>) -> Option<Self> {
+        let state = buffer.lock_state();
+        let (first, last) = (state.iter_batches().next()?, state.get_last_batch()?);
+        Some(Self {
+            buffer: buffer.clone(),
+            first_number: first.first_number,
+            last_number: last.last_number,
+            writer_uid: last.writer.uid,
+            is_stalled: state.is_stalled(),
+        })
+    }
+
+    fn delays_user(&self, uid: u32) -> bool {
+        self.buffer
+            .lock_state()
+            .iter_batches()
+            .any(|batch| batch.uids.contains(&uid) && !batch.uninformed_handles.is_empty())
+    }
+
+    fn blocks(&self, other: &Self) -> bool {
+        self.first_number < other.last_number && self.delays_user(other.writer_uid)
+    }
+}
+
+impl Client {
+    /// Collects the stores to all mappings, and commits the edits of all open files, as `syncfs` does.
+    pub async fn commit_all(&self) -> Result<(), Error> {
+        self.wait_for_barrier(Barrier { goal: Goal::AllFiles, collects_stores: true }).await
+    }
+
+    /// After an error the edits are kept, and a later call can save them.
+    pub(crate) async fn wait_for_barrier(&self, barrier: Barrier) -> Result<(), Error> {
+        let table = &self.shared.open_files;
+        if barrier.get_target().is_none()
+            && table.dirty_ids.borrow().is_empty()
+            && table.mappable_ids.borrow().is_empty()
+        {
+            return Ok(());
+        }
+        Box::pin(self.run_barrier(&barrier)).await
+    }
+
+    async fn run_barrier(&self, barrier: &Barrier) -> Result<(), Error> {
+        let (table, runtime) = (&self.shared.open_files, self.get_runtime());
+        let returned = match &barrier.goal {
+            Goal::Recall(buffer, Disposition::Return) => {
+                Some((buffer, buffer.get_epoch(), buffer.start_activity(Activity::Return)))
+            }
+            _ => None,
+        };
+        let has_edits = barrier.get_target().is_none_or(|target| target.is_savable());
+        let mut pauses =
+            if barrier.collects_stores && has_edits { Some(self.collect_all_stores().await) } else { None };
+        let (last_number, start_time) = (table.counter.allocate_number(), runtime.get_monotonic_time());
+        let (mut attempt_count, mut retry_deadline) = (0, None);
+        loop {
+            let files = self.list_dirty_files();
+            let [mut members, required] = barrier
+                .plan_commit(&files, last_number)
+                .map(|files| Vec::from_iter(files.into_iter().map(|file| file.buffer.clone())));
+            let is_saved = members.is_empty() && required.is_empty();
+            match &returned {
+                Some((buffer, epoch, _)) if is_saved && epoch.is_some() && buffer.get_epoch() == *epoch => {
+                    members.push(Rc::clone(buffer))
+                }
+                _ if is_saved => return Ok(()),
+                _ => {}
+            }
+            let mut awaited = required.iter().chain(barrier.get_target());
+            if let Some(error) = awaited.find_map(|buffer| buffer.lock_state().find_error_since(last_number)) {
+                return Err(error);
+            }
+            required.iter().for_each(|buffer| buffer.start_probe());
+            let is_busy = !is_saved && table.transaction_slot.borrow().strong_count() > 0
+                || members.iter().any(|buffer| buffer.is_committing.get());
+            if members.is_empty() || is_busy {
+                let change = table.commits_changed.notified();
+                pauses = None;
+                change.await;
+                continue;
+            }
+            let now = runtime.get_monotonic_time();
+            let is_rewritten = |buffer: &&Rc<Buffer>| {
+                barrier.get_target().is_none_or(|target| target.id != buffer.id)
+                    && buffer.get_first_write_delay(Some(self.thread)).is_some()
+            };
+            if let Some(buffer) =
+                members.iter().find(is_rewritten).filter(|_| now < start_time + self.get_timeouts().first_write)
+            {
+                pauses = None;
+                buffer.wait_for_first_write(Some(self.thread)).await;
+            } else if barrier.collects_stores && !is_saved && pauses.is_none() {
+                pauses = Some(self.collect_all_stores().await);
+            } else if attempt_count > 0 && now >= *retry_deadline.get_or_insert(now + CALL_TIMEOUT) {
+                return Err(Error::Contended);
+            } else if self.start_planned_transaction(barrier, members, (!is_saved).then_some(last_number)) {
+                (pauses, attempt_count) = (None, attempt_count + 1);
+                if attempt_count > 2 {
+                    runtime.sleep_with_jitter(RETRY_DELAY_STEP * attempt_count).await;
+                }
+            }
+        }
+    }
+
+    /// Returns `false` if the write of another thread has changed the plan. Without `last_number`, there are no edits to save.
+    fn start_planned_transaction(&self, barrier: &Barrier, members: Vec<Rc<Buffer>>, last_number: Option<u64>) -> bool {
+        let table = &self.shared.open_files;
+        table.counter.pause_other_threads();
+        let is_current = last_number
+            .is_none_or(|number| barrier.plan_commit(&self.list_dirty_files(), number)[0].len() == members.len());
+        if is_current {
+            let slot = last_number.map(|_| Rc::new(()));
+            slot.iter().for_each(|slot| *table.transaction_slot.borrow_mut() = Rc::downgrade(slot));
+            self.start_transaction(members, slot);
+        }
+        table.counter.resume_other_threads();
+        is_current
+    }
+
+    /// In the order of their first edits.
+    fn list_dirty_files(&self) -> Vec<DirtyFile> {
+        let table = &self.shared.open_files;
+        let buffers = table.list_members(&table.dirty_ids, |buffer| buffer.lock_state().is_dirty());
+        let mut files =
+            Vec::from_iter(buffers.into_iter().filter(|buffer| buffer.is_savable()).filter_map(DirtyFile::new));
+        files.sort_by_key(|file| file.first_number);
+        files
+    }
+
+    /// Whether a further file with edits would not fit into one transaction with the others.
+    pub(super) fn is_transaction_full(&self) -> bool {
+        self.shared.open_files.dirty_ids.borrow().len() >= MAX_GROUP_COMMIT_COUNT
+            && Barrier::for_change(None).plan_commit(&self.list_dirty_files(), u64::MAX)[0].len()
+                == MAX_GROUP_COMMIT_COUNT
+    }
+
+    /// A write to a file without mappings could follow a store that this call misses. So those wait until the result is dropped.
+    async fn collect_all_stores(&self) -> Vec<ActivityGuard> {
+        let table = &self.shared.open_files;
+        let is_mappable = |buffer: &Buffer| buffer.lock_state().handles.has_mappable_handle();
+        let mut mapped = table.list_members(&table.mappable_ids, is_mappable);
+        mapped.retain(|buffer| buffer.get_level() == Level::Map);
+        if mapped.is_empty() {
+            return Vec::new();
+        }
+        let others = self.list_dirty_files().into_iter().filter(|file| !is_mappable(&file.buffer));
+        let pauses = others.map(|file| file.buffer.start_activity(Activity::Pause)).collect();
+        self.run_detached(async move { join_all(mapped.iter().map(|buffer| buffer.collect_stores())).await }).await;
+        pauses
+    }
+}
+
+impl Buffer {
+    pub async fn collect_stores(&self) {
+        join_all(self.list_caches().iter().map(|cache| cache.collect_stores())).await;
+    }
+
+    /// Ends the stall if the leader confirms the delegation and the chunks can be stored. Otherwise it records a failure.
+    fn start_probe(self: &Rc<Self>) {
+        if self.is_committing.get() || self.has_activity(|activity| activity == Activity::Probe) {
+            return;
+        }
+        let (buffer, activity) = (self.clone(), self.start_activity(Activity::Probe));
+        self.client.get_runtime().spawn(async move {
+            let mut result = buffer.start_confirmation().await;
+            if result.is_ok() && buffer.is_savable() && !buffer.is_committing.replace(true) {
+                result = buffer.editor.flush().await.map(drop).map_err(Error::from);
+                buffer.is_committing.set(false);
+            }
+            buffer.has_passed_probe.set(result.is_ok());
+            match result {
+                Ok(()) => buffer.lock_state().set_stalled(false),
+                Err(error) => buffer.record_failure(error),
+            }
+            drop(activity);
+            buffer.get_table().commits_changed.notify_waiters();
+        });
+    }
+
+    /// Commits at intervals while there are edits, so that a slowly growing log is visible, and counts as lag.
+    pub fn start_commit_timer(self: &Rc<Self>) {
+        if self.has_commit_timer.replace(true) {
+            return;
+        }
+        let (client, id) = (self.client.clone(), self.id);
+        self.client.get_runtime().spawn(async move {
+            loop {
+                client.get_runtime().sleep(client.get_timeouts().commit_delay).await;
+                let Some(buffer) = client.shared.open_files.get_buffer(id) else { return };
+                if !buffer.lock_state().is_dirty() {
+                    return buffer.has_commit_timer.set(false);
+                }
+                buffer.wait_for_first_write(None).await;
+                buffer.commit_in_background().await;
+            }
+        });
+    }
+
+    pub async fn commit_in_background(self: &Rc<Self>) {
+        if let Err(error) = self.get_writer().wait_for_barrier(Barrier::for_save(self)).await {
+            tracing::warn!(inode = ?self.get_inode(), %error, "a background commit failed");
+        }
+    }
+
+    /// For how long a commit for `thread` would still publish an empty file that is probably about to be written.
+    pub fn get_first_write_delay(&self, thread: Option<ThreadId>) -> Option<Duration> {
+        let (writer, truncated_at) = {
+            let state = self.lock_state();
+            state.get_last_batch()?.last_truncation.filter(|_| state.get_base().size > 0 && state.is_savable())?
+        };
+        let (timeouts, is_same_process) = (self.client.get_timeouts(), self.get_table().is_same_process.get());
+        let is_being_written = self
+            .has_activity(|activity| matches!(activity, Activity::Edit | Activity::Waiter(Level::Write | Level::Map)));
+        let timeout = match (thread, is_same_process) {
+            _ if self.has_activity(|activity| activity == Activity::Close) => return None,
+            (None, _) | (Some(ThreadId::UNKNOWN), Some(_)) => timeouts.first_write,
+            _ if is_being_written => timeouts.first_write,
+            (Some(thread), _) if thread == writer => return None,
+            (Some(thread), Some(is_same_process)) if !is_same_process(thread, writer) => {
+                timeouts.first_write_of_other_process
+            }
+            _ => timeouts.first_write,
+        };
+        (truncated_at + timeout).checked_sub(self.get_time()).filter(|delay| !delay.is_zero())
+    }
+
+    pub async fn wait_for_first_write(&self, thread: Option<ThreadId>) {
+        if let Some(delay) = self.get_first_write_delay(thread) {
+            let wait = self.wait_until(|| self.get_first_write_delay(None).is_none());
+            let _ = self.client.get_runtime().run_with_timeout(delay, wait).await;
+        }
+    }
+}

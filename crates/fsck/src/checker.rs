@@ -175,7 +175,10 @@ impl SiteChecker {
                 let key = RowKey::Revival { inode, successor: None }.encode();
                 tables.index_rows.stored.insert((shard, key.into(), Vec::new()));
             }
-            RowKey::RemoteUnlink(_) | RowKey::Lineage(_) | RowKey::DirectoryRevival(_) => {}
+            RowKey::RemoteUnlink(_)
+            | RowKey::Lineage(_)
+            | RowKey::DirectoryRevival(_)
+            | RowKey::RemovedDirectory(_) => {}
             RowKey::Alias(_)
             | RowKey::AccessRace(_)
             | RowKey::LinkIndex { .. }

@@ -166,6 +166,8 @@ pub enum Call {
     ListBlockingHolders { shard: ShardId },
     /// `PlacementStamps`, for at most [`MAX_PAGE_ENTRIES`](crate::limits::MAX_PAGE_ENTRIES) directories.
     GetPlacementStamps { directories: Vec<Inode> },
+    /// Like `SetAttributes`, for the descriptors of a removed directory at this site. `StaleInode` for any other inode.
+    ChangeRemovedDirectory { inode: Inode, changes: AttributeChanges },
 }
 
 /// `open(O_CREAT)`, `mknod` and `symlink`.
@@ -334,6 +336,7 @@ impl Call {
                 | Self::Link { .. }
                 | Self::Rename(_)
                 | Self::SetAttributes { .. }
+                | Self::ChangeRemovedDirectory { .. }
                 | Self::SetXattr { .. }
                 | Self::RemoveXattr { .. }
                 | Self::Commit(_)
@@ -472,6 +475,7 @@ impl Call {
             | Self::CheckHandles { inode }
             | Self::RequestToken { inode }
             | Self::SetAttributes { inode, .. }
+            | Self::ChangeRemovedDirectory { inode, .. }
             | Self::GetXattr { inode, .. }
             | Self::ListXattrs { inode }
             | Self::SetXattr { inode, .. }

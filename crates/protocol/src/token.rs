@@ -57,6 +57,7 @@ impl Call {
             | Self::LocateCopyOwner { inode }
             | Self::CheckHandles { inode }
             | Self::SetAttributes { inode, .. }
+            | Self::ChangeRemovedDirectory { inode, .. }
             | Self::GetXattr { inode, .. }
             | Self::ListXattrs { inode }
             | Self::SetXattr { inode, .. }

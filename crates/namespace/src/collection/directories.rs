@@ -164,6 +164,7 @@ pub(crate) async fn delete_partitions(
             step.write(Write::Delete { key: RowKey::Header(directory).encode() });
             step.write(Write::Delete { key: RowKey::Inactive(directory).encode() });
             step.write(Write::Delete { key: RowKey::DirectoryRevival(directory).encode() });
+            step.write(Write::Delete { key: RowKey::RemovedDirectory(directory).encode() });
             step.write(Write::Delete { key: RowKey::AccessRace(directory).encode() });
         }
         if is_split {

@@ -16,6 +16,7 @@ mod entries;
 mod excerpt;
 mod file_locks;
 mod internal_calls;
+mod removed_directory;
 mod restrictions;
 mod revival;
 mod revived_parents;
@@ -231,6 +232,9 @@ impl Mutation<'_, '_> {
                     user.authorize_changes(current.ownership.get_value(), kind, changes, now)
                 })
                 .map(Reply::Attributes)
+            }
+            Call::ChangeRemovedDirectory { inode, changes } => {
+                self.change_removed_directory(*inode, changes).map(Reply::Attributes)
             }
             Call::SetXattr { inode, name, value, mode } => self.change_xattr(*inode, (name, Some(value), *mode)),
             Call::RemoveXattr { inode, name } => self.change_xattr(*inode, (name, None, XattrMode::Replace)),

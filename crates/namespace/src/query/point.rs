@@ -16,6 +16,7 @@ use crate::file::{File, load_copy_owner};
 use crate::lineage::Lineage;
 use crate::locks::{COUNTS_LOCK, get_group_lock, get_header_lock};
 use crate::permissions::User;
+use crate::removed_directory::RemovedDirectory;
 use crate::revival::{Handle, OPENED_NOW, check_not_revived};
 use crate::rows::{Counts, Header, RowKey, decode_entry, decode_stored};
 use crate::service::Failure;
@@ -100,7 +101,12 @@ impl PointReader<'_, '_> {
     /// The header with the counts and times of all acknowledged calls.
     pub fn read_current_header(&mut self, directory: Inode) -> Result<Header, Interrupt> {
         self.view.wait_for_deltas(get_header_lock(directory))?;
-        self.read_header(directory)
+        let mut header = self.read_header(directory)?;
+        if !header.is_visible() {
+            let value = self.view.get(get_header_lock(directory), &RowKey::RemovedDirectory(directory).encode())?;
+            RemovedDirectory::complete_header(&mut header, value.as_deref());
+        }
+        Ok(header)
     }
 
     /// `None` if the inode is unknown, or has another home shard.

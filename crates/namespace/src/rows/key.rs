@@ -28,6 +28,7 @@ const REVIVAL: u8 = 17;
 const REMOTE_UNLINK: u8 = 18;
 const LINEAGE: u8 = 19;
 const DIRECTORY_REVIVAL: u8 = 20;
+const REMOVED_DIRECTORY: u8 = 23;
 const ACCESS_RACE: u8 = 24;
 const LINK: u8 = 25;
 const LINK_INDEX: u8 = 26;
@@ -96,6 +97,7 @@ pub enum RowKey {
     RemoteUnlink(Inode),
     Lineage(Inode),
     DirectoryRevival(Inode),
+    RemovedDirectory(Inode),
     AccessRace(Inode),
     UnpublishedRestriction(Inode),
     Link { inode: Inode, link_id: LinkId },
@@ -154,6 +156,7 @@ impl RowKey {
             Self::Revival { inode, successor: Some(new) } => encode_prefix(&[REVIVAL], *inode, &new.0.to_be_bytes()),
             Self::RemoteUnlink(inode) => encode_prefix(&[REMOTE_UNLINK], *inode, &[]),
             Self::DirectoryRevival(inode) => encode_prefix(&[DIRECTORY_REVIVAL], *inode, &[]),
+            Self::RemovedDirectory(inode) => encode_prefix(&[REMOVED_DIRECTORY], *inode, &[]),
             Self::Lineage(inode) => encode_prefix(&[LINEAGE], *inode, &[]),
             Self::AccessRace(inode) => encode_prefix(&[ACCESS_RACE], *inode, &[]),
             Self::UnpublishedRestriction(inode) => encode_prefix(&[UNPUBLISHED_RESTRICTION], *inode, &[]),
@@ -220,6 +223,7 @@ impl RowKey {
             (REVIVAL, rest) => Some(Self::Revival { inode, successor: Some(decode_inode(rest)?) }),
             (REMOTE_UNLINK, []) => Some(Self::RemoteUnlink(inode)),
             (DIRECTORY_REVIVAL, []) => Some(Self::DirectoryRevival(inode)),
+            (REMOVED_DIRECTORY, []) => Some(Self::RemovedDirectory(inode)),
             (LINEAGE, []) => Some(Self::Lineage(inode)),
             (ACCESS_RACE, []) => Some(Self::AccessRace(inode)),
             (UNPUBLISHED_RESTRICTION, []) => Some(Self::UnpublishedRestriction(inode)),
@@ -491,6 +495,7 @@ mod tests {
             RowKey::RemoteUnlink(inode),
             RowKey::Lineage(inode),
             RowKey::DirectoryRevival(inode),
+            RowKey::RemovedDirectory(inode),
             RowKey::AccessRace(inode),
             RowKey::UnpublishedRestriction(inode),
             RowKey::Link { inode, link_id: LinkId::Derived { timestamp, inode: Inode(9) } },

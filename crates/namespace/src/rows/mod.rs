@@ -28,6 +28,7 @@
 //! | `RemoteUnlink` | `12` inode with several tombstones that a merge has deleted | its last [`Location`] at this site; empty if it had no tombstone before that merge | the inode's home |
 //! | `Lineage` | `13` inode | the ancestry of its local versions (see `lineage`) | the inode's home |
 //! | `DirectoryRevival` | `14` deleted directory | the directory that stands for it in revivals, and its own ctime at that time | its home |
+//! | `RemovedDirectory` | `17` deleted directory | the attributes that its descriptors at this site have changed | its home |
 //! | `AccessRace` | `18` inode whose concurrent ownerships differ | [`AccessRace`] | the inode's home |
 //! | `UnpublishedRestriction` | `1D` inode that a merge has restricted | empty: no operation of this site has its restrictions yet | the inode's home |
 //! | `Link` | `19` inode link id | the placements of a link other than the first, if the file has many | the inode's home |

@@ -311,7 +311,12 @@ impl Connection {
                 }
                 Some(Response::Error(error)) => return Err(error.into()),
                 Some(Response::Redirect(Redirect::SplitDirectory(directory))) => self.record_split(directory),
-                Some(Response::WithTokens(..) | Response::WithClaim(..) | Response::WithReceipt(..)) => {
+                Some(
+                    Response::WithTokens(..)
+                    | Response::WithClaim(..)
+                    | Response::WithReceipt(..)
+                    | Response::WithTime(..),
+                ) => {
                     return Err(Error::UnexpectedReply);
                 }
                 Some(Response::MissingToken(inode)) => match self.request_token(&call.request, inode).await {

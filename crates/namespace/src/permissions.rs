@@ -22,6 +22,7 @@ pub(crate) struct User {
     is_squashed: bool,
     /// What the tokens of the request prove.
     pub handle_accesses: Vec<(Inode, HandleAccess)>,
+    min_file_time: u64,
 }
 
 impl User {
@@ -31,7 +32,18 @@ impl User {
         if !is_root_trusted {
             credentials.squash_root();
         }
-        Self { credentials, is_root_trusted, is_squashed, handle_accesses: Vec::new(), holder: None }
+        Self { credentials, is_root_trusted, is_squashed, handle_accesses: Vec::new(), holder: None, min_file_time: 0 }
+    }
+
+    pub fn with_min_file_time(self, min_file_time: Option<u64>) -> Self {
+        Self { min_file_time: min_file_time.unwrap_or(0), ..self }
+    }
+
+    /// The time that this user's mutation sets. It follows the earlier times of the user's client.
+    pub fn get_file_time(&self, wall_time: u64) -> FileTime {
+        const MAX_LEAD_NANOSECONDS: u64 = 10_000_000_000;
+        let max_time = wall_time.saturating_add(MAX_LEAD_NANOSECONDS);
+        FileTime::from_nanoseconds(self.min_file_time.saturating_add(1).clamp(wall_time, max_time))
     }
 
     pub fn with_handle_accesses(self, handle_accesses: Vec<(Inode, HandleAccess)>) -> Self {

@@ -92,8 +92,17 @@ impl NamespaceService {
             matches!(request.call, Call::PollLease { .. } | Call::RenewLocks { .. } | Call::PollFiles(_))
         };
         register_shard_service_with_polls(&router, Service::Namespace, is_poll, move |request| {
-            service.clone().serve_request(request).map_err(StoreError::to_route_error)
+            service.clone().serve_timed_request(request).map_err(StoreError::to_route_error)
         });
+    }
+
+    async fn serve_timed_request(self: Rc<Self>, request: ShardRequest<Request>) -> Result<Response, StoreError> {
+        let runtime = request.body.min_file_time.map(|_| self.store.router.runtime.clone());
+        let response = self.serve_request(request).await?;
+        Ok(match runtime {
+            Some(runtime) => Response::WithTime(Box::new(response), runtime.get_wall_time()),
+            None => response,
+        })
     }
 
     async fn serve_request(self: Rc<Self>, request: ShardRequest<Request>) -> Result<Response, StoreError> {
@@ -122,6 +131,7 @@ impl NamespaceService {
         self.prepare_lock_call(shard, body.holder, &body.call).await?;
         let credentials = body.call.get_only_version().map_or(body.credentials, |version| version.credentials.clone());
         let user = User::new(credentials, caller.role).with_handle_accesses(handle_accesses).with_holder(body.holder);
+        let user = user.with_min_file_time(body.min_file_time);
         let start_time = self.store.router.runtime.get_monotonic_time();
         let mut response = match (body.request_id, &body.cache) {
             (_, &Some(CacheRequest::Read { session, is_under_lease })) if body.call.can_lease() => {

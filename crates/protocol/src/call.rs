@@ -34,6 +34,9 @@ pub struct Request {
     pub receipts: Option<Vec<CommitReceipt>>,
     /// A call waits for no delegation of its own holder, and sends that no recall.
     pub holder: Option<HolderId>,
+    /// Asks for [`Response::WithTime`](crate::Response::WithTime). The times that a mutation sets exceed it, unless it is
+    /// over 10 s ahead of the node. In nanoseconds since the Unix epoch.
+    pub min_file_time: Option<u64>,
 }
 
 impl Request {
@@ -50,6 +53,7 @@ impl Request {
             handle_ticket: None,
             receipts: None,
             holder: None,
+            min_file_time: None,
         }
     }
 }

@@ -27,6 +27,8 @@ pub enum Response {
     WithClaim(Box<Response>, Option<ClaimSession>),
     /// Another response, with a receipt for the commits that it can reflect.
     WithReceipt(Box<Response>, CommitReceipt),
+    /// Another response, with the node's wall time in nanoseconds since the Unix epoch. It is the outermost.
+    WithTime(Box<Response>, u64),
 }
 
 /// The request had no effect, and belongs on another shard.

@@ -163,7 +163,7 @@ impl NamespaceService {
         }
         let (mut allocated_inode, mut copy_inodes) = (None, Vec::new());
         let body = |transaction: &mut Transaction| {
-            let now = FileTime::from_nanoseconds(self.store.router.runtime.get_wall_time());
+            let now = user.get_file_time(self.store.router.runtime.get_wall_time());
             required_pins.clear();
             let mut mutation = Mutation {
                 service: self,

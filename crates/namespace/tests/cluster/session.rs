@@ -147,6 +147,7 @@ impl Session {
                 | Response::WithTokens(..)
                 | Response::WithClaim(..)
                 | Response::WithReceipt(..)
+                | Response::WithTime(..)
                 | Response::MissingToken(_)) => {
                     panic!("unexpected {response:?}")
                 }

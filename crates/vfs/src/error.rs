@@ -1,0 +1,18 @@
+//! The errors of requests on open files.
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Error {
+    #[error(transparent)]
+    Client(#[from] pandofs_client::Error),
+    #[error("the handle is not open")]
+    UnknownHandle,
+    /// The kernel repeats the system call once, after a lookup.
+    #[error("the node shows another version than the one that was opened")]
+    OutdatedNode,
+    #[error("the file has no data or hole at or after the offset")]
+    NoSuchOffset,
+    #[error("the mount has lost its right to the open file; open it again")]
+    RetiredNode,
+    #[error("the kernel did not adopt the size of the file before the timeout")]
+    StaleSize,
+}

@@ -1,0 +1,45 @@
+//! An open file description of the kernel.
+
+use std::cell::Cell;
+use std::rc::Rc;
+
+use pandofs_client::open_file::File;
+
+use crate::node::Node;
+use crate::{Caller, HandleId, NodeId};
+
+pub struct Handle {
+    pub(crate) id: HandleId,
+    pub(crate) file: File,
+    pub(crate) node: Rc<Node>,
+    /// The thread whose `open` can still be running.
+    pub(crate) opener: Cell<Option<u32>>,
+    /// Whether a create has returned the handle, and the kernel has yet to ask for the attributes in that system call.
+    pub(crate) awaits_permission_check: Cell<bool>,
+    pub(crate) has_locked: Cell<bool>,
+    /// The kernel has sent the release, so the handle has no descriptor or mapping.
+    pub(crate) is_released: Cell<bool>,
+}
+
+impl Handle {
+    pub fn get_file(&self) -> &File {
+        &self.file
+    }
+
+    pub fn get_node_id(&self) -> NodeId {
+        self.node.id
+    }
+
+    /// Call before an edit. The inode lock keeps other callers from editing the file meanwhile.
+    pub(crate) fn set_editing_user(&self, caller: &Caller) {
+        if self.file.has_set_id_bits() || self.file.get_editing_uid() != caller.client.get_credentials().uid {
+            self.file.set_editing_user((caller.read_user)());
+        }
+    }
+}
+
+impl Drop for Handle {
+    fn drop(&mut self) {
+        self.node.remove_handle(&self.file);
+    }
+}

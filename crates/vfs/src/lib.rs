@@ -1,0 +1,36 @@
+//! The open files of a mount. This crate keeps the kernel's pages and sizes consistent with the client library, which holds
+//! the leases and delegations. It knows the kernel only through the trait [`Kernel`].
+//!
+//! A *node* is a kernel inode. A *cached* handle uses the page cache of its node, and a *direct* one bypasses it. A *fill*
+//! is a read into the page cache, and a *write-back* brings the stores to a mapping. The kernel pads a short fill with
+//! zeros, up to its own size of the node.
+//!
+//! | Rule | What the mount does |
+//! |---|---|
+//! | K1 | It takes the inode lock before a delegation is returned, so that no `write` or truncation is cut in two. |
+//! | K2 | To drop pages, it suspends fills and edits, and invalidates around the pages that waiting requests keep locked. |
+//! | K3 | It waits for the write-backs in flight, which an invalidation does not do on older kernels. |
+//! | K4 | To collect stores, it starts the write-backs and applies K3. |
+//! | K5 | After a change of size that the kernel does not apply itself, it sends the size until it reads it back. Attribute replies, locks and short fills wait for that. |
+//! | K6 | A direct write first applies K2 and K3 to its range. |
+//! | K7 | If pages can differ from the result of a cached write, it invalidates them, and until then ignores their stale bytes in write-backs. |
+//! | K8 | It serves `copy_file_range` from one version. |
+//! | K9 | It keeps readers from seeing the padding of a last page as data: see `state::size` and `state::readers`. |
+//! | K11 | It applies K5 as soon as another mount has changed an open file, because some calls use the kernel's size and owner without a request. |
+//! | K15 | It runs only one call at a time that unmaps or cleans the pages of a mappable node, and sends no attributes meanwhile. Before Linux 6.2, a page that is cleaned while it is being unmapped can lose stores. |
+//!
+//! `state` holds the pure state machines, `node` drives those of one open node, and `requests` has the entry points.
+
+mod error;
+mod handle;
+mod kernel;
+mod node;
+mod requests;
+mod state;
+
+pub use error::Error;
+pub use handle::Handle;
+pub use kernel::{ControlCall, InodeLock, Kernel, KernelCall, KernelFeatures, NoControlDescriptor, NodeId};
+pub use node::edits::{Allocation, WriteRequest};
+pub use requests::{Caller, Vfs};
+pub use state::handle_id::{HandleId, OpenFlags};

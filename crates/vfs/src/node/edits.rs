@@ -1,0 +1,175 @@
+//! Writes, truncations and allocations. The caller of each holds the inode lock.
+
+use std::ops::Range;
+use std::time::Duration;
+
+use pandofs_client::open_file::{Edit, File, Level};
+
+use super::Node;
+use super::write_backs::StaleRange;
+use crate::state::pages::{ALL_PAGES, Activity, PageEvent};
+use crate::state::readers::ReaderEvent;
+use crate::state::size::SizeEvent;
+use crate::{Error, HandleId};
+
+/// A size update that takes longer is waiting for the page of a slow fill.
+const SIZE_UPDATE_TIMEOUT: Duration = Duration::from_secs(1);
+
+#[derive(Clone, Copy)]
+pub struct WriteRequest<'a> {
+    /// For an append, the kernel's guess.
+    pub offset: u64,
+    pub data: &'a [u8],
+    /// Whether the write has bypassed the page cache.
+    pub is_direct: bool,
+    pub is_append: bool,
+    /// `O_DSYNC` or `O_SYNC`.
+    pub is_synchronous: bool,
+}
+
+/// The mode of `fallocate`.
+#[derive(Clone, Copy)]
+pub struct Allocation {
+    pub zeroes_range: bool,
+    pub keeps_size: bool,
+}
+
+/// Reports the end of an edit when it is dropped.
+struct RunningEdit<'a> {
+    node: &'a Node,
+    thread: u32,
+    write_bytes: u64,
+    is_growth: bool,
+    is_misplaced: bool,
+}
+
+impl Drop for RunningEdit<'_> {
+    fn drop(&mut self) {
+        let Self { node, thread, write_bytes, is_growth, is_misplaced } = *self;
+        node.apply_page_event(PageEvent::Ended(Activity::Edit));
+        node.apply_size_event(SizeEvent::EditEnded { thread, write_bytes, is_growth, is_misplaced });
+        if is_misplaced {
+            node.start_size_updates();
+        }
+    }
+}
+
+impl Node {
+    fn register_edit(&self, thread: u32, write_bytes: u64) -> RunningEdit<'_> {
+        // If this part of a `write` fails, the kernel derives its size from the end of the previous one.
+        let is_misplaced = write_bytes > 0 && self.get_state().size.may_write_continue();
+        self.apply_reader_event(ReaderEvent::EditArrived { thread });
+        self.apply_size_event(SizeEvent::EditArrived { write_bytes });
+        self.apply_page_event(PageEvent::Started(Activity::Edit));
+        RunningEdit { node: self, thread, write_bytes, is_growth: false, is_misplaced }
+    }
+
+    async fn start_edit<'a>(&self, file: &'a File, replaced: Range<u64>, level: Level) -> Result<Edit<'a>, Error> {
+        let _wait = self.start_activity(Activity::EditWait);
+        let edit = file.start_edit(replaced, level).await?;
+        self.wait_until(|state| !state.pages.has_activity(Activity::Suspension)).await;
+        self.check_retirement().map(|()| edit)
+    }
+
+    /// K9b. A cached write must not call this, because the update can be waiting for its page.
+    async fn wait_for_running_updates(&self) {
+        if self.get_state().size.has_running_update() && self.has_handle(HandleId::is_readable) {
+            let _wait = self.start_activity(Activity::EditWait);
+            let updates = self.wait_until(|state| !state.size.has_running_update());
+            let _ = self.get_runtime().run_with_timeout(SIZE_UPDATE_TIMEOUT, updates).await;
+        }
+    }
+
+    pub async fn write_data(&self, file: &File, thread: u32, request: WriteRequest<'_>) -> Result<(), Error> {
+        let (mut running, length) = (self.register_edit(thread, request.data.len() as u64), request.data.len() as u64);
+        let replaced = if request.is_append { 0..0 } else { request.offset..request.offset.saturating_add(length) };
+        let get_range = || {
+            let offset = if request.is_append { file.get_size() } else { request.offset };
+            offset..offset.saturating_add(length)
+        };
+        let mut apply_write = |edit: &mut Edit| {
+            let (range, old_size) = (get_range(), file.get_size());
+            edit.write_bytes((!request.is_append).then_some(request.offset), request.data)?;
+            (running.is_growth, running.is_misplaced) = (range.end > old_size, range.start != request.offset);
+            Ok::<_, Error>(())
+        };
+        if request.is_direct {
+            let mut edit = self.start_edit(file, replaced, Level::Write).await?;
+            self.wait_for_running_updates().await;
+            self.drop_range(get_range()).await;
+            apply_write(&mut edit)?;
+            return Ok(edit.finish().await?);
+        }
+        let kernel_range = request.offset..request.offset.saturating_add(length);
+        let invalidate_range = |range: Range<u64>, is_refused| {
+            if let Ok(old_bytes) = file.take_snapshot(&range) {
+                let (offset, data) = (range.start, request.data.to_vec());
+                self.invalidate_stale_range(StaleRange { offset, data, old_bytes, is_refused });
+            }
+        };
+        let write = async {
+            let _write = self.start_activity(Activity::CachedWrite { pages: self.align_range(kernel_range.clone()) });
+            let mut edit = self.start_edit(file, replaced, Level::Map).await?;
+            let range = get_range();
+            if range != kernel_range || self.get_state().pages.may_be_refilled(thread, &range) {
+                invalidate_range(range.clone(), false);
+            }
+            if range != kernel_range {
+                invalidate_range(kernel_range.clone(), true);
+            }
+            apply_write(&mut edit).map(|()| edit)
+        };
+        let result = write.await.inspect_err(|_| invalidate_range(kernel_range.clone(), true));
+        self.apply_page_event(PageEvent::CachedWriteEnded);
+        // The kernel does not use a page of which it has only a part.
+        let page_bytes = self.mount.features.page_bytes;
+        if kernel_range.start.next_multiple_of(page_bytes) + page_bytes <= kernel_range.end {
+            self.apply_page_event(PageEvent::Populated);
+        }
+        let result = async { Ok(result?.finish().await?) }.await;
+        self.wait_for_unlocked_stale_ranges().await;
+        result
+    }
+
+    pub async fn set_size(&self, file: &File, thread: u32, size: u64) -> Result<(), Error> {
+        let (mut running, _truncation) = (self.register_edit(thread, 0), self.start_activity(Activity::Truncation));
+        let mut edit = self.start_edit(file, size..u64::MAX, Level::Write).await?;
+        let old_size = file.get_size();
+        // K9c: the kernel would zero the new last page under a running read. Dirty pages cannot be dropped now.
+        if size < old_size && self.has_handle(HandleId::is_readable) && !self.may_have_stores() {
+            self.drop_range(size..ALL_PAGES.end).await;
+        }
+        edit.set_size(size)?;
+        running.is_growth = size > old_size;
+        if size < old_size {
+            self.apply_size_event(SizeEvent::Invalidated { is_shorter: false });
+        }
+        Ok(edit.finish().await?)
+    }
+
+    /// Space is not reserved: chunks are immutable, so each write needs new space anyway.
+    pub async fn allocate_range(
+        &self,
+        file: &File,
+        thread: u32,
+        range: Range<u64>,
+        mode: Allocation,
+    ) -> Result<(), Error> {
+        let mut running = self.register_edit(thread, 0);
+        if mode.zeroes_range {
+            let mut edit = self.start_edit(file, range.clone(), Level::Write).await?;
+            self.drop_range(range.clone()).await;
+            edit.punch_hole(range.start, range.end - range.start)?;
+            edit.finish().await?;
+        }
+        if !mode.keeps_size {
+            let mut edit = self.start_edit(file, range.end..u64::MAX, Level::Write).await?;
+            if range.end > file.get_size() {
+                edit.set_size(range.end)?;
+                running.is_growth = true;
+            }
+            edit.finish().await?;
+        }
+        Ok(file.finish_allocation().await?)
+    }
+}

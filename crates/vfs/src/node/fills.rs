@@ -1,0 +1,78 @@
+//! Reads into the page cache.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use pandofs_client::open_file::File;
+
+use super::{DropGuard, Node};
+use crate::Error;
+use crate::state::pages::{Activity, PageEvent};
+use crate::state::readers::ReaderEvent;
+
+/// The kernel repeats a page fault that has failed, and then holds the lock of its process's address space. So for this
+/// long, further fills of that page fail at once.
+const FAULT_RETRY_TIME: Duration = Duration::from_millis(100);
+/// The kernel ignores all sizes during a cached write that extends the file, and that write can wait for this fill's page.
+const SHORT_FILL_TIMEOUT: Duration = Duration::from_secs(2);
+/// A fill that takes longer is probably waiting for another site or mount.
+const STALL_TIME: Duration = Duration::from_millis(200);
+
+#[derive(Clone, Copy)]
+pub struct FailedFill {
+    offset: u64,
+    error: Error,
+    time: Duration,
+}
+
+impl Node {
+    /// Counts `thread` as a reader whose request is in the mount, until the result is dropped.
+    pub fn start_cached_read(&self, thread: u32) -> impl Sized + use<'_> {
+        self.apply_reader_event(ReaderEvent::ReadArrived { thread });
+        DropGuard(move || self.apply_reader_event(ReaderEvent::ReadAnswered { thread }))
+    }
+
+    pub fn has_stalled_fill(&self) -> bool {
+        self.get_state().pages.find_oldest_fill_time().is_some_and(|time| time + STALL_TIME <= self.get_time())
+    }
+
+    pub async fn fill_pages(&self, file: &File, thread: u32, offset: u64, length: usize) -> Result<Bytes, Error> {
+        let (range, start_time) = (offset..offset.saturating_add(length as u64), self.get_time());
+        if let Some(failed) = self.failed_fill.get()
+            && range.contains(&failed.offset)
+            && start_time < failed.time + FAULT_RETRY_TIME
+        {
+            return Err(failed.error);
+        }
+        let _read = self.start_cached_read(thread);
+        let _fill = self.start_activity(Activity::Fill { pages: self.align_range(range.clone()), start_time });
+        let data = self.read_current_pages(file, offset, length).await.inspect_err(|&error| {
+            if length as u64 <= self.mount.features.page_bytes && error != pandofs_client::Error::Cancelled.into() {
+                self.failed_fill.set(Some(FailedFill { offset, error, time: self.get_time() }));
+            }
+        })?;
+        if data.len() < length {
+            self.apply_reader_event(ReaderEvent::PagePadded);
+        }
+        self.apply_page_event(PageEvent::Filled { thread, range });
+        Ok(data)
+    }
+
+    /// Repeats the read until the kernel may have its result at once.
+    async fn read_current_pages(&self, file: &File, offset: u64, length: usize) -> Result<Bytes, Error> {
+        loop {
+            let data = file.read_pages(offset, length).await?;
+            self.check_retirement()?;
+            let delay = self.get_state().readers.get_next_fill_time().saturating_sub(self.get_time());
+            if self.get_state().pages.has_activity(Activity::Suspension) {
+                self.wait_until(|state| !state.pages.has_activity(Activity::Suspension)).await;
+            } else if data.len() < length && !self.get_state().size.allows_short_fill() {
+                self.wait_for_size(SHORT_FILL_TIMEOUT, |state| state.size.allows_short_fill()).await?;
+            } else if !delay.is_zero() {
+                self.get_runtime().sleep(delay).await;
+            } else {
+                return Ok(data);
+            }
+        }
+    }
+}

@@ -1,0 +1,102 @@
+//! The calls of the client library, when it loses a lease or a delegation.
+
+use std::ops::Range;
+use std::time::Duration;
+
+use pandofs_client::Inode;
+use pandofs_client::open_file::PageCache;
+use pandofs_runtime::LocalBoxFuture;
+
+use super::{Node, run_until};
+use crate::state::pages::{ALL_PAGES, Activity};
+use crate::state::size::SizeEvent;
+use crate::{HandleId, InodeLock};
+
+/// Pages of a mappable handle are kept this long after a recall, so that a faulting thread can make its access.
+const HOLD_TIME: Duration = Duration::from_millis(2);
+const LOCK_CHECK_INTERVAL: Duration = Duration::from_millis(250);
+
+impl Node {
+    /// K1.
+    async fn lock_inode_for_return(&self) -> Option<InodeLock> {
+        if self.has_handle(HandleId::is_mappable) {
+            if self.may_have_stores() || self.get_state().pages.find_oldest_fill_time().is_some() {
+                self.get_runtime().sleep(HOLD_TIME).await;
+            }
+        } else if !self.get_state().size.may_write_continue() {
+            return None;
+        }
+        if !self.has_handle(HandleId::is_writable) {
+            return None;
+        }
+        let stall = async {
+            self.get_runtime().sleep(LOCK_CHECK_INTERVAL).await;
+            while !self.may_lock_owner_be_stalled() {
+                self.get_runtime().sleep(LOCK_CHECK_INTERVAL).await;
+            }
+        };
+        let inode_lock = run_until(self.mount.kernel.lock_inode(self.id), stall).await?.ok()?;
+        self.apply_size_event(SizeEvent::InodeLocked);
+        Some(inode_lock)
+    }
+
+    /// Whether the owner of the inode lock can be waiting for another site, or for a file that another mount holds. A
+    /// `write` does that without any request on this node if its buffer is a mapping of that file.
+    fn may_lock_owner_be_stalled(&self) -> bool {
+        let state = self.get_state();
+        // The stores cannot be written back before the truncation ends.
+        if state.pages.has_activity(Activity::Truncation) && self.may_have_stores() {
+            return false;
+        }
+        self.mount.client.has_fill_without_grant()
+            || self.has_stalled_fill()
+            || state.pages.has_activity(Activity::SourceWait)
+            || self.find_any_handle().is_none_or(|handle| handle.file.has_edit_waiting_for_data())
+    }
+}
+
+impl PageCache for Node {
+    fn lock_inode(&self) -> LocalBoxFuture<'_, Option<InodeLock>> {
+        Box::pin(self.lock_inode_for_return())
+    }
+
+    fn drop_pages(&self, range: Range<u64>) -> LocalBoxFuture<'_, ()> {
+        Box::pin(self.drop_range(range))
+    }
+
+    fn collect_stores(&self) -> LocalBoxFuture<'_, ()> {
+        Box::pin(self.collect_mapped_stores())
+    }
+
+    fn record_replacement(&self, old_size: u64, new_size: u64) {
+        self.failed_fill.take();
+        self.expire_attributes();
+        if old_size != new_size {
+            self.apply_size_event(SizeEvent::Invalidated { is_shorter: new_size < old_size });
+            if self.has_handle(HandleId::is_readable) {
+                self.start_size_updates();
+            }
+        }
+    }
+
+    fn update_size(&self) -> LocalBoxFuture<'_, ()> {
+        Box::pin(self.refresh_kernel())
+    }
+
+    fn expire_attributes(&self) {
+        self.mount.kernel.expire_attributes(self.id);
+    }
+
+    fn retire_node(&self) {
+        if !self.is_retired.replace(true) {
+            tracing::debug!(node = self.id, "retiring a node");
+            self.changed.notify_waiters();
+            self.expire_attributes();
+            drop(self.mount.kernel.invalidate_pages(self.id, ALL_PAGES));
+        }
+    }
+
+    fn change_inode(&self, inode: Inode) {
+        self.mount.table.borrow_mut().bind_node(self.id, inode);
+    }
+}

@@ -1,0 +1,125 @@
+//! Requests that read and change the attributes of a file.
+
+use std::time::Duration;
+
+use pandofs_client::open_file::File;
+use pandofs_client::{AttributeChanges, Attributes, Inode, OpenOptions};
+
+use crate::state::size::SizeEvent;
+use crate::{Caller, Error, Handle, HandleId, NodeId, OpenFlags, Vfs};
+
+impl Vfs {
+    /// The attributes of what the handles of `node` read, or `None` if it has no handle. The kernel names a `handle` at the
+    /// start of a `read`.
+    pub async fn get_attributes(
+        &self,
+        thread: u32,
+        node: NodeId,
+        handle: Option<HandleId>,
+    ) -> Result<Option<Attributes>, Error> {
+        let Some(any_handle) = self.find_handle(node) else { return Ok(None) };
+        let (node, file) = (&any_handle.node, &any_handle.file);
+        node.apply_size_event(SizeEvent::RequestArrived { thread });
+        // An error would fail an `open` that has created its file.
+        let is_creation = |other: &Handle| other.opener.get() == Some(thread) && other.awaits_permission_check.take();
+        if handle.is_none() && node.find_handle(is_creation).is_some() {
+            return Ok(Some(file.get_known_attributes()));
+        }
+        let _read = handle.filter(|id| !id.is_direct()).map(|_| node.start_cached_read(thread));
+        node.prepare_attribute_reply(file).await.map(Some)
+    }
+
+    /// The attributes for a request on a control descriptor, which must not wait.
+    pub fn get_control_attributes(&self, node: NodeId) -> Option<Attributes> {
+        self.find_handle(node).map(|handle| handle.file.get_known_attributes())
+    }
+
+    /// For how long the kernel may keep the attributes of `node`, or `None` if it has no handle.
+    pub fn get_attribute_lease(&self, node: NodeId) -> Option<Duration> {
+        let handle = self.find_handle(node)?;
+        let is_leased = handle.node.has_current_cache() && !handle.awaits_permission_check.get();
+        Some(if is_leased { handle.file.get_attribute_lease() } else { Duration::ZERO })
+    }
+
+    /// Serves an attribute change of any kind of inode. `handle` is that of `ftruncate`.
+    pub async fn set_attributes(
+        &self,
+        caller: &Caller<'_>,
+        node: NodeId,
+        inode: Inode,
+        handle: Option<HandleId>,
+        size: Option<u64>,
+        changes: AttributeChanges,
+    ) -> Result<Attributes, Error> {
+        if let Some(size) = size {
+            let attributes = self.truncate_node(caller, node, inode, handle, size).await?;
+            if changes == AttributeChanges::default() {
+                return Ok(attributes);
+            }
+            let result = caller.client.set_attributes(inode, changes).await;
+            return Ok(result.map_err(|error| caller.client.mark_outcome_unknown(inode, error))?);
+        }
+        let handle = self.find_handle(node);
+        if handle.is_some() && (changes.mode.is_some() || changes.uid.is_some() || changes.gid.is_some()) {
+            self.mount.kernel.prepare_permission_change(node).await;
+        }
+        Ok(match handle.filter(|handle| changes.mtime.is_some() && handle.file.has_writers()) {
+            Some(handle) => handle.file.set_attributes(caller.client, changes).await?,
+            None => caller.client.set_attributes(inode, changes).await?,
+        })
+    }
+
+    /// Returns the attributes for the reply to an attribute change. The kernel applies their size unconditionally.
+    pub fn finish_attribute_change(&self, thread: u32, node: NodeId, attributes: Attributes) -> Attributes {
+        let Some(handle) = self.find_handle(node) else { return attributes };
+        handle.node.apply_size_event(SizeEvent::SizeForced { thread });
+        Attributes { size: handle.file.get_size(), ..attributes }
+    }
+
+    async fn truncate_node(
+        &self,
+        caller: &Caller<'_>,
+        node: NodeId,
+        inode: Inode,
+        handle: Option<HandleId>,
+        size: u64,
+    ) -> Result<Attributes, Error> {
+        // `O_TRUNC` sends the same request as `truncate`, directly after the open of its thread.
+        let is_opening =
+            |other: &Handle| size == 0 && other.id.is_writable() && other.opener.get() == Some(caller.thread);
+        let opened_handle = || Some(self.find_node(node)?.find_handle(is_opening)?.id);
+        let Some(id) = handle.or_else(opened_handle) else {
+            return self.truncate_path(caller, node, inode, size).await;
+        };
+        let handle = self.use_handle(id)?;
+        handle.set_editing_user(caller);
+        handle.node.set_size(&handle.file, caller.thread, size).await?;
+        Ok(handle.file.get_known_attributes())
+    }
+
+    /// No `close` follows, so the result is saved at once.
+    async fn truncate_path(
+        &self,
+        caller: &Caller<'_>,
+        node: NodeId,
+        inode: Inode,
+        size: u64,
+    ) -> Result<Attributes, Error> {
+        let file = File::open(caller.client, inode, OpenOptions::WRITE).await?;
+        let is_other_version =
+            |other: &Handle| other.node.is_retired() || other.file.get_content_id() != file.get_content_id();
+        if self.find_handle(node).is_some_and(|other| is_other_version(&other)) {
+            // The visible version has another node, which the kernel finds when it repeats the call.
+            return Err(Error::OutdatedNode);
+        }
+        let handle = self.attach_file(node, file, OpenFlags { options: OpenOptions::WRITE, is_append: false }).await;
+        handle.is_released.set(true);
+        handle.node.set_size(&handle.file, caller.thread, size).await?;
+        // With a further writer, returning the delegation would need the inode lock, which the caller holds.
+        match handle.node.has_handle(HandleId::is_writable) {
+            true => handle.file.sync().await?,
+            false => handle.file.release_handle().await?,
+        }
+        Ok(handle.file.get_known_attributes())
+    }
+}

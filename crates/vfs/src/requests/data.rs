@@ -1,0 +1,118 @@
+//! Requests that read and write the bytes of a file.
+
+use bytes::Bytes;
+
+use crate::state::pages::Activity;
+use crate::{Allocation, Caller, Error, HandleId, Vfs, WriteRequest};
+
+const COPY_PART_BYTES: u64 = 4 << 20;
+
+impl Vfs {
+    /// If the request is interrupted, drop the future before the reply: until then its pages count as locked.
+    pub async fn read_data(
+        &self,
+        thread: u32,
+        id: HandleId,
+        offset: u64,
+        length: u32,
+        fills_pages: bool,
+    ) -> Result<Bytes, Error> {
+        let handle = self.use_handle(id)?;
+        if fills_pages {
+            return handle.node.fill_pages(&handle.file, thread, offset, length as usize).await;
+        }
+        // Newer kernels write the pages back by themselves.
+        if id.is_direct() && !self.mount.features.can_map_direct_handles {
+            handle.node.collect_mapped_stores().await;
+        }
+        handle.file.get_attributes().await?;
+        Ok(handle.file.read_at(offset, length as usize).await?)
+    }
+
+    /// Whether it can matter if a write at `offset` is an append, because that is not certain to be the end of the file.
+    pub fn is_append_ambiguous(&self, id: HandleId, offset: u64) -> bool {
+        let is_end = |file: &pandofs_client::open_file::File| {
+            file.get_level() >= pandofs_client::open_file::Level::Write && file.get_size() == offset
+        };
+        self.get_handle(id).is_ok_and(|handle| !is_end(&handle.file))
+    }
+
+    pub async fn write_data(&self, caller: &Caller<'_>, id: HandleId, request: WriteRequest<'_>) -> Result<(), Error> {
+        let handle = self.use_handle(id)?;
+        handle.set_editing_user(caller);
+        handle.node.write_data(&handle.file, caller.thread, request).await?;
+        // After a cached write, the kernel asks for that by itself.
+        if request.is_synchronous && id.is_direct() {
+            handle.file.sync().await?;
+        }
+        Ok(())
+    }
+
+    /// `id` is any handle of the node that has been mapped.
+    pub async fn write_back(&self, id: HandleId, offset: u64, data: &[u8]) -> Result<(), Error> {
+        let handle = self.use_handle(id)?;
+        handle.node.write_back(&handle.file, offset, data).await
+    }
+
+    /// Copies from one version of `source` (K8). Returns the number of bytes.
+    pub async fn copy_range(
+        &self,
+        caller: &Caller<'_>,
+        source: HandleId,
+        source_offset: u64,
+        target: HandleId,
+        target_offset: u64,
+        length: u64,
+    ) -> Result<u64, Error> {
+        let (source, target) = (self.use_handle(source)?, self.use_handle(target)?);
+        target.set_editing_user(caller);
+        let source_size = {
+            let _wait = target.node.start_activity(Activity::SourceWait);
+            source.file.get_attributes().await?.size
+        };
+        let length = length.min(source_size.saturating_sub(source_offset));
+        let snapshot = source.file.take_snapshot(&(source_offset..source_offset + length))?;
+        let copy_part = async |start: u64, end: u64| {
+            let wait = target.node.start_activity(Activity::SourceWait);
+            let range = source_offset + start..source_offset + end;
+            let data = snapshot.read_padded(&range).await.map_err(pandofs_client::Error::from)?;
+            drop(wait);
+            let (offset, data) = (target_offset + start, data.as_slice());
+            let request = WriteRequest { offset, data, is_direct: true, is_append: false, is_synchronous: false };
+            target.node.write_data(&target.file, caller.thread, request).await
+        };
+        for start in (0..length).step_by(COPY_PART_BYTES as usize) {
+            if let Err(error) = copy_part(start, length.min(start + COPY_PART_BYTES)).await {
+                return if start == 0 { Err(error) } else { Ok(start) };
+            }
+        }
+        Ok(length)
+    }
+
+    pub async fn allocate_range(
+        &self,
+        caller: &Caller<'_>,
+        id: HandleId,
+        offset: u64,
+        length: u64,
+        mode: Allocation,
+    ) -> Result<(), Error> {
+        let handle = self.use_handle(id)?;
+        handle.set_editing_user(caller);
+        handle.node.allocate_range(&handle.file, caller.thread, offset..offset.saturating_add(length), mode).await
+    }
+
+    /// Serves `SEEK_HOLE` and `SEEK_DATA`.
+    pub async fn find_offset(&self, id: HandleId, offset: u64, is_hole: bool) -> Result<u64, Error> {
+        let handle = self.use_handle(id)?;
+        let file = &handle.file;
+        file.get_attributes().await?;
+        // The kernel does not write back first, so the stores to a mapping can be in any hole.
+        let found = match handle.node.may_have_stores() {
+            true if is_hole => file.get_size(),
+            true => offset,
+            false => file.find_offset(offset, is_hole).await?,
+        };
+        if (if is_hole { offset } else { found }) < file.get_size() { Ok(found) } else { Err(Error::NoSuchOffset) }
+    }
+}

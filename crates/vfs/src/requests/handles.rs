@@ -1,0 +1,146 @@
+//! Opens, locks and closes.
+
+use std::cell::Cell;
+use std::rc::Rc;
+
+use futures_util::future::join_all;
+use pandofs_client::LockOwner;
+use pandofs_client::open_file::{File, PageCache};
+
+use crate::node::Node;
+use crate::state::size::SizeEvent;
+use crate::{Error, Handle, HandleId, NodeId, OpenFlags, Vfs};
+
+impl Vfs {
+    /// Makes `file`, which was opened with [`OpenFlags::get_open_options`], a handle of `node`.
+    pub async fn attach_opened_file(
+        &self,
+        thread: u32,
+        node: NodeId,
+        mut file: File,
+        flags: OpenFlags,
+    ) -> Result<Rc<Handle>, Error> {
+        let is_repetition = self.refused_threads.borrow_mut().remove(&thread);
+        if let Some(other) = self.find_handle(node)
+            && (other.node.is_retired() || other.file.get_content_id() != file.get_content_id())
+        {
+            // The kernel repeats the call once, after a lookup. If that node has other bytes too, they were current at that
+            // lookup, or the path names a descriptor and stands for the earlier handle.
+            if !is_repetition {
+                self.refused_threads.borrow_mut().insert(thread);
+                return Err(Error::OutdatedNode);
+            }
+            other.node.check_retirement()?;
+            file = file.join_handle(&other.file);
+        }
+        let handle = self.attach_file(node, file, flags).await;
+        handle.opener.set(Some(thread));
+        if handle.id.is_readable() || flags.is_append {
+            handle.node.wait_for_current_cache().await?;
+        }
+        Ok(handle)
+    }
+
+    /// Like [`Self::attach_opened_file`], for the result of a create, which can be an existing file.
+    pub async fn attach_created_file(&self, thread: u32, file: File, flags: OpenFlags) -> Result<Rc<Handle>, Error> {
+        let (inode, content_id) = (file.get_known_attributes().inode, file.get_content_id());
+        let node = self.select_node(inode, |other| other.get_content_id() == content_id);
+        let is_open = self.find_node(node).is_some();
+        let handle = self.attach_file(node, file, flags).await;
+        handle.opener.set(Some(thread));
+        handle.awaits_permission_check.set(true);
+        // The kernel does not truncate a file that it believes to be new.
+        if is_open && flags.options.truncate {
+            handle.node.apply_size_event(SizeEvent::Invalidated { is_shorter: true });
+            handle.node.drop_all_pages().await;
+            handle.node.wait_for_current_cache().await?;
+        }
+        Ok(handle)
+    }
+
+    pub(super) async fn attach_file(&self, node: NodeId, file: File, flags: OpenFlags) -> Rc<Handle> {
+        self.handle_count.update(|count| count + 1);
+        let id = HandleId::new(self.handle_count.get(), flags, self.mount.features, file.is_delegated_elsewhere());
+        let node = self.find_node(node).unwrap_or_else(|| Node::new(&self.mount, node, &file));
+        if flags.is_append && !id.is_readable() {
+            file.set_append_only();
+        }
+        node.change_inode(file.get_known_attributes().inode);
+        let handle = Rc::new(Handle {
+            id,
+            file,
+            node: node.clone(),
+            opener: Cell::new(None),
+            awaits_permission_check: Cell::new(false),
+            has_locked: Cell::new(false),
+            is_released: Cell::new(false),
+        });
+        node.add_handle(&handle);
+        handle.file.attach_cache(node.clone(), id.is_mappable()).await;
+        node.drop_outdated_pages().await;
+        handle
+    }
+
+    /// Call only if the kernel gets the reply, because no release would follow otherwise.
+    pub fn register_handle(&self, handle: Rc<Handle>) -> HandleId {
+        let id = handle.id;
+        self.handles.borrow_mut().insert(id, handle);
+        id
+    }
+
+    /// Returns the handle for a call that queries, takes or releases a lock.
+    pub async fn prepare_lock_call(&self, thread: u32, id: HandleId) -> Result<Rc<Handle>, Error> {
+        let handle = self.get_handle(id)?;
+        handle.opener.set(None);
+        handle.has_locked.set(true);
+        handle.node.apply_size_event(SizeEvent::RequestArrived { thread });
+        let nodes = self.mount.table.borrow().list_nodes(handle.file.get_known_attributes().inode);
+        for node in nodes.filter_map(|node| self.find_node(node)) {
+            node.wait_for_released_locks().await;
+        }
+        Ok(handle)
+    }
+
+    /// Call after a lock was granted. Its holder may use the kernel's size without a request.
+    pub async fn finish_lock(&self, handle: &Handle) {
+        // The lock is held in any case, and the holder's next request gets the same error.
+        let _ = handle.node.wait_for_current_cache().await;
+    }
+
+    pub async fn sync_file(&self, id: HandleId) -> Result<(), Error> {
+        Ok(self.get_handle(id)?.file.sync().await?)
+    }
+
+    /// Serves `close`, which releases the `fcntl` locks of `owner`.
+    pub async fn flush_file(&self, thread: u32, id: HandleId, owner: LockOwner) -> Result<(), Error> {
+        let handle = self.get_handle(id)?;
+        handle.opener.set(None);
+        handle.node.apply_size_event(SizeEvent::RequestArrived { thread });
+        Ok(handle.file.close_descriptor(owner).await?)
+    }
+
+    /// The `close` of a killed process is answered without its outcome.
+    pub fn record_killed_close(&self, id: HandleId) {
+        if let Some(handle) = self.get_handle(id).ok().filter(|_| id.is_writable()) {
+            handle.file.abandon_edits();
+        }
+    }
+
+    /// Releases the locks of the open file description, and saves what was stored through a mapping after `close`. The handle
+    /// stays listed until then, so that an unmount waits for it.
+    pub async fn release_file(&self, id: HandleId) -> Result<(), Error> {
+        let handle = self.get_handle(id)?;
+        handle.is_released.set(true);
+        let result = handle.file.release_handle().await;
+        self.handles.borrow_mut().remove(&id);
+        handle.node.finish_release(&handle);
+        Ok(result?)
+    }
+
+    /// Saves the edits of the open files, and releases their locks. Requests are still served meanwhile.
+    pub async fn sync_open_files(&self) -> Result<(), pandofs_client::Error> {
+        let (saved, handles) = (self.mount.client.commit_all().await, self.list_handles());
+        let released = join_all(handles.iter().map(|handle| handle.file.revoke_locks())).await;
+        saved.and(released.into_iter().collect())
+    }
+}

@@ -1,0 +1,24 @@
+//! Pure state machines. They neither wait nor call the kernel, and are `Send + Sync`.
+
+pub mod handle_id;
+pub mod node_table;
+pub mod pages;
+pub mod readers;
+pub mod size;
+pub mod stale_bytes;
+
+/// The id of a thread outside the mount's PID namespace, and of the kernel itself.
+pub const UNKNOWN_THREAD: u32 = 0;
+
+/// What the mount knows about the kernel's state of an open node.
+#[derive(Default)]
+pub struct NodeState {
+    pub pages: pages::PageState,
+    pub readers: readers::Readers,
+    pub size: size::SizeState,
+}
+
+const _: () = {
+    const fn assert_thread_safe<T: Send + Sync>() {}
+    assert_thread_safe::<(NodeState, node_table::NodeTable)>();
+};

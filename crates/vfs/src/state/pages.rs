@@ -1,0 +1,139 @@
+//! Which pages the kernel can have of a node, and the running requests that keep pages or the inode locked.
+
+use std::ops::Range;
+use std::time::Duration;
+
+use super::UNKNOWN_THREAD;
+
+pub const ALL_PAGES: Range<u64> = 0..1 << 62;
+
+/// Something that is in progress on a node.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Activity {
+    /// The kernel keeps `pages` locked, and they have no data.
+    Fill { pages: Range<u64>, start_time: Duration },
+    /// Each of `pages` is either locked or has data.
+    CachedWrite { pages: Range<u64> },
+    /// Its caller holds the inode lock.
+    Edit,
+    /// An edit waits for the client or for a size update.
+    EditWait,
+    /// A copy into the node waits for its source, and its caller holds the inode lock.
+    SourceWait,
+    /// The kernel holds back all write-backs.
+    Truncation,
+    /// Fills and edits wait.
+    Suspension,
+}
+
+#[derive(Clone, Debug)]
+pub enum PageEvent {
+    Started(Activity),
+    Ended(Activity),
+    Filled {
+        thread: u32,
+        range: Range<u64>,
+    },
+    /// The kernel has got pages without a fill.
+    Populated,
+    /// The kernel had pages of another version at the open.
+    FoundOutdated,
+    CachedWriteEnded,
+    AllDropped,
+}
+
+#[derive(Debug, PartialEq, Eq)]
+pub struct LockedPages {
+    pub range: Range<u64>,
+    pub may_have_data: bool,
+}
+
+#[derive(Default)]
+pub struct PageState {
+    has_pages: bool,
+    has_outdated_pages: bool,
+    activities: Vec<Activity>,
+    /// Covers the fills since the last cached write. The thread is unknown if they were by several.
+    recent_fills: Option<(u32, Range<u64>)>,
+}
+
+pub fn intersect_ranges(first: &Range<u64>, second: &Range<u64>) -> Option<Range<u64>> {
+    Some(first.start.max(second.start)..first.end.min(second.end)).filter(|range| !range.is_empty())
+}
+
+impl PageState {
+    pub fn handle_event(&mut self, event: PageEvent) {
+        match event {
+            PageEvent::Started(activity) => self.activities.push(activity),
+            PageEvent::Ended(activity) => {
+                let index = self.activities.iter().position(|other| *other == activity);
+                self.activities.swap_remove(index.expect("the activity has started"));
+            }
+            PageEvent::Filled { thread, range } => {
+                let (other_thread, other) = self.recent_fills.take().unwrap_or((thread, range.clone()));
+                let thread = if thread == other_thread { thread } else { UNKNOWN_THREAD };
+                self.recent_fills = Some((thread, other.start.min(range.start)..other.end.max(range.end)));
+                self.has_pages = true;
+            }
+            PageEvent::Populated => self.has_pages = true,
+            PageEvent::FoundOutdated => (self.has_pages, self.has_outdated_pages) = (true, true),
+            PageEvent::CachedWriteEnded => self.recent_fills = None,
+            PageEvent::AllDropped => (self.has_pages, self.has_outdated_pages) = (false, false),
+        }
+    }
+
+    pub fn has_pages(&self) -> bool {
+        self.has_pages
+    }
+
+    pub fn has_outdated_pages(&self) -> bool {
+        self.has_outdated_pages
+    }
+
+    pub fn has_activity(&self, activity: Activity) -> bool {
+        self.activities.contains(&activity)
+    }
+
+    pub fn find_oldest_fill_time(&self) -> Option<Duration> {
+        let get_time = |activity: &Activity| match activity {
+            Activity::Fill { start_time, .. } => Some(*start_time),
+            _ => None,
+        };
+        self.activities.iter().filter_map(get_time).min()
+    }
+
+    /// A part of `range` at which a call of the kernel can wait for a request. That of a fill comes first.
+    pub fn find_locked_pages(&self, range: &Range<u64>) -> Option<LockedPages> {
+        let find_overlap = |activity: &Activity| {
+            let (Activity::Fill { pages, .. } | Activity::CachedWrite { pages }) = activity else { return None };
+            let may_have_data = matches!(activity, Activity::CachedWrite { .. });
+            Some(LockedPages { range: intersect_ranges(pages, range)?, may_have_data })
+        };
+        self.activities.iter().filter_map(find_overlap).min_by_key(|locked| locked.may_have_data)
+    }
+
+    /// The kernel unlocks the pages of a cached write before it sends the request. Returns whether another thread than
+    /// the writer's can have filled them again with the old bytes.
+    pub fn may_be_refilled(&self, thread: u32, range: &Range<u64>) -> bool {
+        self.recent_fills.as_ref().is_some_and(|(other_thread, filled)| {
+            (thread == UNKNOWN_THREAD || thread != *other_thread) && intersect_ranges(filled, range).is_some()
+        })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_another_threads_fill_can_overtake_a_write() {
+        let mut state = PageState::default();
+        state.handle_event(PageEvent::Filled { thread: 7, range: 0..10 });
+        assert!(!state.may_be_refilled(7, &(0..1)) && !state.may_be_refilled(8, &(10..11)));
+        assert!(state.may_be_refilled(8, &(0..1)));
+        state.handle_event(PageEvent::Filled { thread: 8, range: 0..10 });
+        assert!(state.may_be_refilled(7, &(0..1)) && state.may_be_refilled(8, &(0..1)));
+        state.handle_event(PageEvent::CachedWriteEnded);
+        assert!(!state.may_be_refilled(8, &(0..1)));
+    }
+}

@@ -1,0 +1,45 @@
+//! Tells the stores in a write-back from the bytes that its pages should not have (K7).
+
+use std::ops::Range;
+
+/// Marks the bytes of a write-back that count as stores.
+pub struct StoreFilter<'a> {
+    offset: u64,
+    data: &'a [u8],
+    is_stale: Vec<bool>,
+}
+
+impl<'a> StoreFilter<'a> {
+    pub fn new(offset: u64, data: &'a [u8]) -> Self {
+        Self { offset, data, is_stale: vec![false; data.len()] }
+    }
+
+    /// The pages can have `stale` instead of `current` at `offset`. Both lie within the write-back.
+    pub fn exclude_bytes(&mut self, offset: u64, stale: &[u8], current: &[u8]) {
+        for (index, (stale, current)) in ((offset - self.offset) as usize..).zip(stale.iter().zip(current)) {
+            self.is_stale[index] |= stale != current && self.data[index] == *stale;
+        }
+    }
+
+    /// The ranges of the write-back's data that may be stores.
+    pub fn list_store_ranges(&self) -> Vec<Range<usize>> {
+        let (mut ranges, mut start) = (Vec::new(), 0);
+        for run in self.is_stale.chunk_by(PartialEq::eq) {
+            ranges.extend((!run[0]).then_some(start..start + run.len()));
+            start += run.len();
+        }
+        ranges
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn stores_beside_and_within_a_missed_write_are_kept() {
+        let mut filter = StoreFilter::new(100, b"SooSo.");
+        filter.exclude_bytes(101, b"oooo", b"nnnn");
+        assert_eq!(filter.list_store_ranges(), [0..1, 3..4, 5..6]);
+    }
+}

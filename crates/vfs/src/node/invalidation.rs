@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
-use tokio::sync::MutexGuard;
+use tokio::sync::OwnedMutexGuard;
 
 use super::{Node, run_until};
 use crate::HandleId;
@@ -55,8 +55,12 @@ impl Node {
     }
 
     /// K15. A call that is abandoned at a locked page no longer counts.
-    pub(super) async fn exclude_page_calls(&self) -> Option<MutexGuard<'_, ()>> {
-        if self.has_handle(HandleId::is_mappable) { Some(self.page_call_mutex.lock().await) } else { None }
+    pub(super) async fn exclude_page_calls(&self) -> Option<OwnedMutexGuard<()>> {
+        if self.has_handle(HandleId::is_mappable) {
+            Some(self.page_call_mutex.clone().lock_owned().await)
+        } else {
+            None
+        }
     }
 
     pub(super) async fn invalidate_range(&self, range: Range<u64>) {

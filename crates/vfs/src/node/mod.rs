@@ -10,6 +10,7 @@ mod write_backs;
 use std::cell::{Cell, Ref, RefCell};
 use std::pin::pin;
 use std::rc::{Rc, Weak};
+use std::sync::Arc;
 use std::time::Duration;
 
 use futures_util::future::{Either, select};
@@ -43,7 +44,7 @@ pub struct Node {
     state: RefCell<NodeState>,
     changed: Notify,
     /// K15.
-    page_call_mutex: Mutex<()>,
+    page_call_mutex: Arc<Mutex<()>>,
     is_retired: Cell<bool>,
     has_size_task: Cell<bool>,
     stale_ranges: RefCell<Vec<Rc<write_backs::StaleRange>>>,
@@ -87,7 +88,7 @@ impl Node {
             handles: RefCell::default(),
             state: RefCell::new(state),
             changed: Notify::new(),
-            page_call_mutex: Mutex::new(()),
+            page_call_mutex: Arc::default(),
             is_retired: Cell::new(false),
             has_size_task: Cell::new(false),
             stale_ranges: RefCell::default(),

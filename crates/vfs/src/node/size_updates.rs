@@ -8,7 +8,7 @@ use tokio::sync::oneshot;
 
 use super::{Node, run_until};
 use crate::state::NodeState;
-use crate::state::pages::Activity;
+use crate::state::pages::{ALL_PAGES, Activity};
 use crate::state::size::SizeEvent;
 use crate::{Error, HandleId, InodeLock, NoControlDescriptor};
 
@@ -110,13 +110,19 @@ impl Node {
         // A write that is dropping its pages has already checked for running updates.
         let resumption = self.wait_until(|state| !state.pages.has_activity(Activity::Suspension));
         let _ = self.get_runtime().run_with_timeout(SIZE_LOCK_TIMEOUT, resumption).await;
+        let guard = self.exclude_page_calls().await;
         if !self.is_in_use() {
             return Ok(None);
         }
         self.apply_size_event(SizeEvent::UpdateStarted);
-        let (update, (sender, receiver)) = (self.mount.kernel.refresh_attributes(self.id), oneshot::channel());
+        let (mut update, (sender, receiver)) = (self.mount.kernel.refresh_attributes(self.id), oneshot::channel());
         self.spawn_task(async move |node| {
-            let _ = update.await;
+            let locked_page = node.wait_until(|state| state.pages.find_locked_pages(&ALL_PAGES).is_some());
+            let is_running = run_until(&mut update, locked_page).await.is_none();
+            drop(guard);
+            if is_running {
+                let _ = update.await;
+            }
             node.apply_size_event(SizeEvent::UpdateEnded);
             drop(sender);
         });

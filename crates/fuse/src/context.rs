@@ -4,9 +4,12 @@ use std::cell::RefCell;
 use std::rc::Rc;
 use std::sync::Arc;
 
+use bytes::Bytes;
 use futures_util::future::join_all;
 use pandofs_client::{Client, Error, Inode};
 use pandofs_runtime::{HashMap, HashSet};
+use pandofs_vfs::{HandleId, Vfs};
+use tokio::sync::watch;
 
 use crate::credentials::RecentCredentials;
 use crate::directories::OpenDirectory;
@@ -25,6 +28,7 @@ use crate::polling::Polling;
 use crate::process_files::{MAX_READER_THREAD_COUNT, ProcessFileReader};
 use crate::processes::Processes;
 use crate::revalidation::Denials;
+use crate::self_calls::SelfCalls;
 use crate::size_lookups::SizeLookups;
 use crate::splices::Splices;
 use crate::system_call::SYSTEM_CALL_TIMEOUT;
@@ -36,6 +40,11 @@ pub(crate) struct MountState {
     pub flags: MountFlags,
     pub page_notifications: Arc<PageNotifications>,
     pub kernel_cache: Rc<KernelCache>,
+    pub vfs: Vfs,
+    pub self_calls: Rc<SelfCalls>,
+    pub open_file_count: watch::Sender<usize>,
+    /// For each handle of a file, the rest of the reply to its last control command.
+    pub unread_replies: RefCell<HashMap<HandleId, Rc<RefCell<Bytes>>>>,
     pub files: HandleTable<OpenFile>,
     pub file_nodes: FileNodes,
     pub directories: HandleTable<OpenDirectory>,
@@ -72,12 +81,17 @@ impl MountState {
         client: Client,
         page_notifications: PageNotifications,
         kernel_cache: Rc<KernelCache>,
+        self_calls: Rc<SelfCalls>,
         splices: Splices,
         working_directories: WorkingDirectories,
         size_lookups: SizeLookups,
         flags: MountFlags,
     ) -> Rc<Self> {
         let mount = Rc::new(Self {
+            vfs: Vfs::new(client.clone(), self_calls.clone()),
+            self_calls,
+            open_file_count: watch::Sender::default(),
+            unread_replies: RefCell::default(),
             client,
             flags,
             page_notifications: Arc::new(page_notifications),
@@ -100,7 +114,9 @@ impl MountState {
             nodes: RefCell::default(),
             page_versions: RefCell::default(),
         });
-        mount.client.set_process_model(Box::new(Processes::new(&mount)));
+        if crate::is_legacy() {
+            mount.client.set_process_model(Box::new(Processes::new(&mount)));
+        }
         let weak_mount = Rc::downgrade(&mount);
         mount
             .client
@@ -109,7 +125,10 @@ impl MountState {
     }
 
     pub fn get_inode(&self, node: NodeId) -> Inode {
-        self.file_nodes.find_inode(node).unwrap_or_else(|| self.nodes.borrow().get_inode(node))
+        if crate::is_legacy() {
+            return self.file_nodes.find_inode(node).unwrap_or_else(|| self.nodes.borrow().get_inode(node));
+        }
+        self.vfs.find_inode(node).unwrap_or_else(|| self.nodes.borrow().get_inode(node))
     }
 
     /// Has no effect for the node of a file.

@@ -4,11 +4,13 @@
 //! reply stays with the handle, and further `ioctl`s read it in parts. A change of the encoding takes new `ioctl`
 //! numbers, which a mount of another version refuses with `ENOTTY`.
 
+use std::cell::RefCell;
 use std::ffi::OsStr;
 use std::fs::File;
 use std::io;
 use std::os::fd::AsRawFd;
 use std::os::unix::ffi::OsStrExt;
+use std::rc::Rc;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -19,6 +21,7 @@ use pandofs_client::{ChangeToken, Conflict, Inode};
 use pandofs_progress::{SyncError, format_site_name, get_site_names, get_site_position, wait_for_replication};
 use pandofs_runtime::codec::{decode, encode};
 use pandofs_transport::SiteId;
+use pandofs_vfs::HandleId;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
@@ -167,7 +170,8 @@ impl Context {
         let directory = is_directory.then(|| self.mount.directories.get(handle)).transpose()?;
         let unread_reply = match &directory {
             Some(directory) => &directory.unread_reply,
-            None => &self.mount.files.get(handle)?.unread_reply,
+            None if crate::is_legacy() => &self.mount.files.get(handle)?.unread_reply,
+            None => &*self.get_unread_reply(HandleId(handle.0)),
         };
         if number == RUN_COMMAND {
             let command = decode_command(input).ok_or(Errno::EINVAL)?;
@@ -177,6 +181,10 @@ impl Context {
         let mut reply = unread_reply.borrow_mut();
         let length = reply.len().min(BUFFER_BYTES);
         Ok(reply.split_to(length))
+    }
+
+    fn get_unread_reply(&self, handle: HandleId) -> Rc<RefCell<Bytes>> {
+        self.mount.unread_replies.borrow_mut().entry(handle).or_default().clone()
     }
 
     /// `directory` is `None` for the handle of a file.
@@ -202,7 +210,10 @@ impl Context {
                 )
             }
             Command::WaitForReplication { site_names, timeout } => {
-                self.client.sync_earlier_edits().await?;
+                if crate::is_legacy() {
+                    self.client.sync_earlier_edits().await?;
+                }
+                self.client.commit_all().await?;
                 encode(&self.wait_for_replication(&site_names, timeout.min(MAX_SYNC_TIMEOUT)).await)
             }
         })

@@ -83,6 +83,10 @@ pub(crate) fn is_plain_read(flags: OpenFlags) -> bool {
     flags.0 & (libc::O_ACCMODE | libc::O_TRUNC) == libc::O_RDONLY
 }
 
+pub(crate) fn to_open_flags(flags: OpenFlags) -> pandofs_vfs::OpenFlags {
+    pandofs_vfs::OpenFlags { options: to_open_options(flags), is_append: flags.0 & libc::O_APPEND != 0 }
+}
+
 pub(crate) fn to_open_options(flags: OpenFlags) -> OpenOptions {
     let access = match flags.acc_mode() {
         OpenAccMode::O_RDONLY if flags.0 & EXECUTE_FLAG != 0 => AccessMask::EXECUTE,

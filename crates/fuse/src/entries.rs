@@ -2,10 +2,11 @@
 
 use bytes::Bytes;
 use fuser::{Errno, INodeNo, OpenFlags, RenameFlags};
-use pandofs_client::{Error, File, FileKind, Inode, NamespaceError, PageCache, Rename};
+use pandofs_client::open_file::File;
+use pandofs_client::{Error, FileKind, Inode, NamespaceError, Rename};
 
 use crate::context::Context;
-use crate::convert::to_open_options;
+use crate::convert::to_open_flags;
 use crate::errno::Failure;
 use crate::nodes::Location;
 use crate::reply::{DeferredValue, Registration};
@@ -21,22 +22,22 @@ impl Context {
         mode: u16,
         flags: OpenFlags,
     ) -> Result<(TimedAttributes, Registration), Failure> {
+        if crate::is_legacy() {
+            return self.create_legacy_file(parent, name, mode, flags).await;
+        }
         let file = self.create_or_open(self.resolve_node(parent), &name, mode, flags).await?;
-        let (inode, content_id) = (file.get_known_attributes().inode, file.get_content_id());
-        let node = self.mount.file_nodes.select_node(inode, |other| other.get_content_id() == content_id);
-        let file = self.attach_file(file, node, flags).await;
-        file.awaits_permission_check.set(true);
-        file.node.wait_for_invalidation().await;
-        let node = self.mount.file_nodes.record_lookup(inode, node);
-        let entry = self.mount.lease_entry((parent.0, name), node, file.get_known_attributes(), self.thread_id);
-        Ok((entry, self.register_file(file)))
+        let handle = self.mount.vfs.attach_created_file(self.thread_id, file, to_open_flags(flags)).await?;
+        let attributes = handle.get_file().get_known_attributes();
+        let node = self.mount.vfs.record_lookup(attributes.inode, handle.get_node_id());
+        let entry = self.mount.lease_entry((parent.0, name), node, attributes, self.thread_id);
+        Ok((entry, self.register_handle(handle)))
     }
 
     /// Only the kernel can open what is not a regular file. If another mount has put that at `name` since the kernel's lookup,
     /// this fails with `ESTALE`, and the kernel repeats the system call.
     async fn create_or_open(&self, parent: Inode, name: &Bytes, mode: u16, flags: OpenFlags) -> Result<File, Error> {
         for _ in 0..MAX_CREATE_ATTEMPT_COUNT {
-            match self.client.create_and_open(parent, name, mode, to_open_options(flags)).await {
+            match File::create(&self.client, parent, name, mode, to_open_flags(flags).get_open_options()).await {
                 Err(Error::Namespace(NamespaceError::InvalidArgument)) => {}
                 result => return result,
             }
@@ -95,7 +96,7 @@ impl Context {
             self.client.create_link(self.resolve_open_node(node).await?, self.resolve_node(parent), &name).await?;
         // The link exists, so the call must succeed.
         let attributes = self.mount.follow_lookup(self.thread_id, attributes).await.unwrap_or(attributes);
-        let node = self.mount.file_nodes.look_up_node(attributes.inode);
+        let node = self.mount.look_up_node(attributes.inode);
         Ok(self.mount.lease_entry((parent.0, name), node, attributes, self.thread_id))
     }
 

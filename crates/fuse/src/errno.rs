@@ -1,7 +1,10 @@
 //! The conversion of client errors to error numbers.
 
+use std::fmt::Display;
+
 use fuser::Errno;
 use pandofs_client::{ChunkError, Error, Inode};
+use pandofs_vfs::Error as VfsError;
 
 tokio::task_local! {
     /// The name of the request that this task serves, and its inode. For a request on a name, that is the parent.
@@ -36,7 +39,26 @@ impl From<Error> for Failure {
             | Error::Rejected
             | Error::UnexpectedReply => Errno::EIO,
         };
-        // These numbers do not tell the application the cause.
+        Self::new(errno, error)
+    }
+}
+
+impl From<VfsError> for Failure {
+    fn from(error: VfsError) -> Self {
+        let errno = match error {
+            VfsError::Client(error) => return error.into(),
+            VfsError::UnknownHandle => Errno::EBADF,
+            VfsError::OutdatedNode => Errno::ESTALE,
+            VfsError::NoSuchOffset => Errno::ENXIO,
+            VfsError::RetiredNode | VfsError::StaleSize => Errno::EIO,
+        };
+        Self::new(errno, error)
+    }
+}
+
+impl Failure {
+    /// Logs `error` if `errno` does not tell the application the cause.
+    fn new(errno: Errno, error: impl Display) -> Self {
         if [Errno::EIO, Errno::ETIMEDOUT, Errno::EROFS].contains(&errno) {
             let (operation, inode) = CURRENT_OPERATION.try_with(|&(name, inode)| (name, inode.0)).ok().unzip();
             tracing::warn!(operation, inode, %error, "a request failed");

@@ -190,8 +190,15 @@ impl FileNodes {
 }
 
 impl MountState {
+    pub fn look_up_node(&self, inode: Inode) -> NodeId {
+        if crate::is_legacy() { self.file_nodes.look_up_node(inode) } else { self.vfs.look_up_node(inode) }
+    }
+
     /// Moves the handles of a file that a lookup has found to its current version, if they can follow it.
     pub async fn follow_lookup(&self, thread: u32, found: Attributes) -> Result<Attributes, Failure> {
+        if !crate::is_legacy() {
+            return Ok(self.vfs.follow_lookup(thread, found).await?);
+        }
         let mut files =
             Vec::from_iter(self.file_nodes.list_nodes(found.inode).filter_map(|id| self.file_nodes.find_handle(id)));
         while let Some(index) = files.iter().position(|file| file.is_joinable()) {
@@ -216,7 +223,7 @@ impl MountState {
 
 impl Context {
     /// Like [`Self::resolve_node`], for a request that can come through a descriptor without naming its handle.
-    pub async fn resolve_open_node(&self, node: INodeNo) -> Result<Inode, Failure> {
+    pub async fn resolve_legacy_node(&self, node: INodeNo) -> Result<Inode, Failure> {
         if let Some(file) = self.mount.file_nodes.find_handle(node.0) {
             self.use_file(&file).update_inode().await?;
         }

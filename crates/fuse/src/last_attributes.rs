@@ -21,6 +21,10 @@ impl LastAttributes {
         (*last, *is_changed) = (attributes, *is_changed && attributes.link_count == 0);
     }
 
+    pub fn find_attributes(&self, node: NodeId) -> Option<Attributes> {
+        self.0.borrow().get(&node).map(|&(last, _)| last)
+    }
+
     pub fn record_removal(&self, node: NodeId) {
         self.0.borrow_mut().entry(node).and_modify(|(last, _)| last.link_count = 0);
     }

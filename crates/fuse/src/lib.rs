@@ -25,12 +25,14 @@ mod interrupt;
 mod kernel_cache;
 mod kernel_version;
 mod last_attributes;
+mod legacy_requests;
 mod lookup;
 mod mount;
 mod mount_paths;
 mod negotiation;
 mod nodes;
 mod notifications;
+mod open_files;
 mod open_node;
 mod page_fills;
 mod page_notifications;
@@ -41,6 +43,7 @@ mod processes;
 mod read_ahead;
 mod reply;
 mod revalidation;
+mod self_calls;
 mod size_lookups;
 mod splices;
 mod squashed_root;
@@ -54,3 +57,10 @@ mod xattrs;
 
 pub use control::{IncompleteEntry, LastCompleteVersion, MountControl, ReplicationError, SubtreeConflicts};
 pub use mount::{MountFlags, serve_mount};
+
+/// `PANDOFS_OPEN_FILES=delegations` selects the open-file layer of `pandofs_vfs`. It is off until that passes all cases.
+fn is_legacy() -> bool {
+    static IS_LEGACY: std::sync::LazyLock<bool> =
+        std::sync::LazyLock::new(|| std::env::var_os("PANDOFS_OPEN_FILES").is_none_or(|name| name != "delegations"));
+    *IS_LEGACY
+}

@@ -179,11 +179,7 @@ impl Context {
                 nodes.record_lookup(found)
             } else {
                 nodes.clear_location(&location);
-                if needs_alias {
-                    get_file_alias(attributes.inode)
-                } else {
-                    mount.file_nodes.look_up_node(attributes.inode)
-                }
+                if needs_alias { get_file_alias(attributes.inode) } else { mount.look_up_node(attributes.inode) }
             };
             drop(nodes);
             // A change through an alias does not expire the attributes of the first node.

@@ -3,10 +3,15 @@
 //! A descriptor of the root would make `umount` fail with `EBUSY`.
 
 use std::ffi::OsString;
+use std::os::fd::AsFd;
 use std::os::unix::ffi::OsStringExt;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, OnceLock};
 use std::{fs, io};
+
+use nix::poll::{PollFd, PollFlags, PollTimeout, poll};
+
+const MOUNT_TABLE_PATH: &str = "/proc/self/mountinfo";
 
 pub(crate) struct MountPaths {
     initial_path: PathBuf,
@@ -33,20 +38,33 @@ impl MountPaths {
         mounts.map(|(_, path)| path).collect()
     }
 
-    /// Runs `walk` on the initial path. If the mount has left that, tries its current paths. Returns whether `walk` succeeded.
-    pub fn run_walk(&self, walk: impl Fn(&Path) -> nix::Result<()>) -> bool {
-        if walk(&self.initial_path).is_ok() {
-            return true;
+    /// Runs `walk` on the initial path. If the mount has left that, tries its current paths.
+    pub fn run_walk<T>(&self, walk: impl Fn(&Path) -> nix::Result<T>) -> nix::Result<T> {
+        walk(&self.initial_path).or_else(|error| {
+            let paths = self.list_mount_points();
+            let has_moved = !paths.contains(&self.initial_path);
+            paths.iter().filter(|_| has_moved).find_map(|path| walk(path).ok()).ok_or(error)
+        })
+    }
+
+    /// Blocks until this mount namespace shows no part of the mount.
+    pub fn wait_for_unmount(&self) -> io::Result<()> {
+        let table = fs::File::open(MOUNT_TABLE_PATH)?;
+        let device = self.device.get().ok_or_else(|| io::Error::other("the mount table lacks the mount"))?;
+        let has_device = |line: &[u8]| line.split(|&byte| byte == b' ').nth(2) == Some(device);
+        while fs::read(MOUNT_TABLE_PATH)?.split(|&byte| byte == b'\n').any(has_device) {
+            match poll(&mut [PollFd::new(table.as_fd(), PollFlags::POLLPRI)], PollTimeout::NONE) {
+                Ok(_) | Err(nix::Error::EINTR) => {}
+                Err(error) => return Err(error.into()),
+            }
         }
-        let mounts = list_root_mounts().into_iter().filter(|(device, _)| Some(device) == self.device.get());
-        let paths = Vec::from_iter(mounts.map(|(_, path)| path));
-        !paths.contains(&self.initial_path) && paths.iter().any(|path| walk(path).is_ok())
+        Ok(())
     }
 }
 
 /// The device number and the path of each mount that shows the root of its file system.
 fn list_root_mounts() -> Vec<(Vec<u8>, PathBuf)> {
-    let table = fs::read("/proc/self/mountinfo").unwrap_or_default();
+    let table = fs::read(MOUNT_TABLE_PATH).unwrap_or_default();
     table.split(|&byte| byte == b'\n').filter_map(parse_root_mount).collect()
 }
 

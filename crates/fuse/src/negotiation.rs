@@ -20,8 +20,9 @@ const REQUIRED: InitFlags = InitFlags::FUSE_AUTO_INVAL_DATA
     .union(InitFlags::FUSE_FLOCK_LOCKS)
     .union(InitFlags::FUSE_HANDLE_KILLPRIV);
 
+/// It lacks `FUSE_ATOMIC_O_TRUNC`, so that the kernel holds the inode lock during each truncation.
 const OPTIONAL: InitFlags = InitFlags::FUSE_HANDLE_KILLPRIV_V2
-    .union(InitFlags::FUSE_ATOMIC_O_TRUNC)
+    .union(InitFlags::FUSE_DIRECT_IO_ALLOW_MMAP)
     .union(InitFlags::FUSE_DO_READDIRPLUS)
     .union(InitFlags::FUSE_READDIRPLUS_AUTO)
     .union(InitFlags::FUSE_CACHE_SYMLINKS)
@@ -35,6 +36,12 @@ pub(crate) fn configure_kernel(config: &mut KernelConfig) -> io::Result<InitFlag
     config.add_capabilities(capabilities).expect("the kernel offers the capabilities");
     // The kernel would send all parts of an `O_DIRECT` append at once, and they could overtake each other.
     config.remove_capabilities(InitFlags::FUSE_ASYNC_DIO);
+    // A page stays locked until its reader runs, so the file cannot grow into the page's padding before that.
+    config.remove_capabilities(InitFlags::FUSE_ASYNC_READ);
+    if crate::is_legacy() {
+        config.remove_capabilities(InitFlags::FUSE_DIRECT_IO_ALLOW_MMAP);
+        let _ = config.add_capabilities(InitFlags::FUSE_ASYNC_READ | InitFlags::FUSE_ATOMIC_O_TRUNC);
+    }
     config.set_max_write(MAX_WRITE_BYTES).expect("MAX_WRITE_BYTES fits the session's buffer");
     config.set_max_background(MAX_BACKGROUND_REQUESTS).expect("MAX_BACKGROUND_REQUESTS is positive");
     Ok(capabilities)

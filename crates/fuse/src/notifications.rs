@@ -2,6 +2,7 @@
 
 use std::fs::File;
 use std::io::{self, Write};
+use std::ops::Range;
 use std::os::fd::OwnedFd;
 
 use bytes::BufMut;
@@ -28,11 +29,20 @@ impl Notifications {
 
     /// Also makes the kernel ignore the attributes in replies to earlier requests. It does not block.
     pub fn expire_attributes(&self, node: NodeId) -> io::Result<()> {
+        // A negative offset leaves the pages alone.
+        self.invalidate_inode(node, -1, 0)
+    }
+
+    /// Writes dirty pages back first. Blocks at each locked page.
+    pub fn invalidate_pages(&self, node: NodeId, range: Range<u64>) -> io::Result<()> {
+        self.invalidate_inode(node, range.start as i64, (range.end - range.start) as i64)
+    }
+
+    fn invalidate_inode(&self, node: NodeId, offset: i64, length: i64) -> io::Result<()> {
         let mut body = Vec::new();
         body.put_u64_ne(node);
-        // A negative offset leaves the pages alone.
-        body.put_i64_ne(-1);
-        body.put_i64_ne(0);
+        body.put_i64_ne(offset);
+        body.put_i64_ne(length);
         self.send_notification(INVALIDATE_INODE, &body)
     }
 

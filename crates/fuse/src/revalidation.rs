@@ -46,6 +46,9 @@ impl Denials {
 
 impl Context {
     pub async fn serve_lookup(self, parent: INodeNo, name: Bytes) -> Result<DeferredValue<TimedAttributes>, Failure> {
+        if let Some(result) = self.serve_control_lookup(parent, &name) {
+            return result;
+        }
         let (mount, thread_id, location) = (self.mount.clone(), self.thread_id, (parent.0, name.clone()));
         if mount.splices.is_walker(thread_id) {
             return Box::pin(self.serve_walker_lookup(location)).await;

@@ -30,12 +30,13 @@ impl MountState {
 
 impl Context {
     /// For a request without a handle, which has found `attributes`.
+    pub fn needs_squash_check(&self, attributes: &Attributes) -> bool {
+        self.client.get_credentials().is_root() && self.mount.checks_squashed_root(attributes)
+    }
+
     pub async fn check_squashed_root(&self, attributes: &Attributes) -> Result<(), Failure> {
         let (primary, kind) = (self.client.get_credentials(), attributes.kind);
-        if primary.is_root()
-            && self.mount.checks_squashed_root(attributes)
-            && let Some(mask) = self.read_required_access(kind).await
-        {
+        if let Some(mask) = self.read_required_access(kind).await {
             let mut user = read_credentials(primary.clone(), self.thread_id);
             user.squash_root();
             let has_access = |mask| user.has_access(attributes.get_ownership(), kind, mask);

@@ -1,21 +1,21 @@
 //! A thread that looks paths up on the mount itself: see [`crate::splices`] and [`crate::size_lookups`].
 //!
 //! A thread that waits for a request cannot be killed. So this one has a descriptor table of its own, and the end of the
-//! other threads closes the FUSE device, which ends that wait. It can therefore wake no event loop, and is polled.
+//! other threads closes the FUSE device, which ends that wait.
 
 use std::io;
-use std::os::fd::{OwnedFd, RawFd};
+use std::os::fd::OwnedFd;
 use std::path::Path;
 use std::sync::Arc;
 use std::sync::mpsc::{self, Receiver, Sender};
 
 use bytes::Bytes;
 use nix::fcntl::{AtFlags, OFlag, open, openat};
-use nix::sched::{CloneFlags, unshare};
 use nix::sys::stat::{Mode, fstat};
 use nix::unistd::fchownat;
 
 use crate::mount_paths::MountPaths;
+use crate::self_calls::leave_descriptor_table;
 use crate::threads::{ThreadState, read_thread_state};
 
 const DIRECTORY_FLAGS: OFlag = OFlag::O_PATH.union(OFlag::O_DIRECTORY).union(OFlag::O_CLOEXEC);
@@ -34,7 +34,7 @@ impl Walker {
         std::thread::Builder::new().name("walker".into()).spawn(move || {
             let _ = id_sender.send(leave_descriptor_table().map(|()| nix::unistd::gettid().as_raw() as u32));
             for (walk, result_sender) in receiver {
-                let _ = result_sender.send(mount_paths.run_walk(walk));
+                let _ = result_sender.send(mount_paths.run_walk(walk).is_ok());
             }
         })?;
         Ok(Self { thread_id: id_receiver.recv().map_err(io::Error::other)??, walks })
@@ -67,17 +67,6 @@ impl Walker {
     pub fn is_blocked(&self) -> bool {
         read_thread_state(self.thread_id) == ThreadState::Blocked
     }
-}
-
-/// Gives the calling thread an empty descriptor table.
-fn leave_descriptor_table() -> io::Result<()> {
-    unshare(CloneFlags::CLONE_FILES)?;
-    let entries = std::fs::read_dir("/proc/thread-self/fd")?;
-    let descriptors =
-        Vec::from_iter(entries.filter_map(|entry| entry.ok()?.file_name().to_str()?.parse::<RawFd>().ok()));
-    // That of the listing is already closed.
-    descriptors.into_iter().for_each(|descriptor| nix::unistd::close(descriptor).unwrap_or_default());
-    Ok(())
 }
 
 fn open_root_entry(mountpoint: &Path, name: &[u8]) -> nix::Result<OwnedFd> {

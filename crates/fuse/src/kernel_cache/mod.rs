@@ -14,6 +14,7 @@ mod recalls;
 
 use std::cell::{Cell, RefCell};
 use std::hash::Hash;
+use std::ops::Range;
 use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
@@ -224,6 +225,20 @@ impl KernelCache {
     /// Has no effect if the kernel does not have `node`.
     pub fn expire_attributes(&self, node: NodeId) {
         let _ = self.notifications.expire_attributes(node);
+    }
+
+    pub fn start_page_invalidation(&self, node: NodeId, range: Range<u64>) -> impl Future<Output = ()> + use<> {
+        let notifications = self.notifications.clone();
+        // It fails only if the kernel does not have `node`.
+        self.send_blocking_notification(NotificationKind::Pages, move || {
+            drop(notifications.invalidate_pages(node, range))
+        })
+    }
+
+    /// For a name that was given no timeout.
+    pub fn start_dentry_removal(&self, location: Location) {
+        let notifications = self.notifications.clone();
+        drop(self.send_blocking_notification(NotificationKind::Dentry, move || notifications.remove_dentry(&location)));
     }
 
     /// Call when the kernel is about to drop its dentry at `location` by itself.

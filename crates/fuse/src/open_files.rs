@@ -1,0 +1,135 @@
+//! Passes the requests on open files to [`pandofs_vfs`].
+
+use bytes::Bytes;
+use fuser::{Errno, FallocateFlags, FileHandle, FopenFlags, INodeNo, OpenFlags, WriteFlags};
+use pandofs_client::open_file::File;
+use pandofs_client::{Capabilities, Credentials, Inode};
+use pandofs_vfs::{Allocation, Caller, Handle, HandleId, WriteRequest};
+use std::rc::Rc;
+
+use crate::context::Context;
+use crate::convert::{is_plain_read, to_open_flags};
+use crate::credentials::read_credentials;
+use crate::errno::Failure;
+use crate::reply::Registration;
+use crate::system_call::SystemCall;
+
+/// A `WRITE` request.
+pub(crate) struct Write {
+    pub handle: HandleId,
+    pub offset: u64,
+    pub data: Vec<u8>,
+    pub write_flags: WriteFlags,
+    /// The current flags of the handle, which `fcntl` can have changed.
+    pub open_flags: OpenFlags,
+    /// Whether the bytes have bypassed the page cache.
+    pub is_direct: bool,
+}
+
+impl Context {
+    /// Like [`Self::resolve_node`], for a request that can come through a descriptor without naming its handle.
+    pub async fn resolve_open_node(&self, node: INodeNo) -> Result<Inode, Failure> {
+        if crate::is_legacy() {
+            return self.resolve_legacy_node(node).await;
+        }
+        if let Some(handle) = self.mount.vfs.find_handle(node.0) {
+            handle.get_file().update_inode().await?;
+        }
+        Ok(self.resolve_node(node))
+    }
+
+    pub async fn run_edit<T>(
+        &self,
+        edit: impl AsyncFnOnce(&Caller) -> Result<T, pandofs_vfs::Error>,
+    ) -> Result<T, Failure> {
+        let read_user = || self.read_editing_user();
+        Ok(edit(&Caller { client: &self.client, thread: self.thread_id, read_user: &read_user }).await?)
+    }
+
+    fn read_editing_user(&self) -> Credentials {
+        let mut user = read_credentials(self.client.get_credentials().clone(), self.thread_id);
+        // The nodes ignore the capabilities of a squashed root, so its commit clears the set-id bits.
+        if user.is_root() && self.mount.flags.is_root_squashed {
+            user.capabilities = Some(Box::new(Capabilities { bits: 0, mapped_ids: None }));
+        }
+        user
+    }
+
+    pub async fn open_file(self, node: INodeNo, flags: OpenFlags) -> Result<Registration, Failure> {
+        if crate::is_legacy() {
+            return self.open_legacy_file(node, flags).await;
+        }
+        if let Some(registration) = self.serve_control_open() {
+            return Ok(registration);
+        }
+        let (inode, options) = (self.resolve_node(node), to_open_flags(flags).get_open_options());
+        let file = match is_plain_read(flags) {
+            true => self.read_as_caller(async |client| File::open(client, inode, options).await).await?,
+            false => File::open(&self.client, inode, options).await?,
+        };
+        let handle = self.mount.vfs.attach_opened_file(self.thread_id, node.0, file, to_open_flags(flags)).await?;
+        Ok(self.register_handle(handle))
+    }
+
+    pub fn register_handle(self, handle: Rc<Handle>) -> Registration {
+        Box::new(move || {
+            let (id, mut flags) = (self.mount.vfs.register_handle(handle), FopenFlags::FOPEN_KEEP_CACHE);
+            flags.set(FopenFlags::FOPEN_DIRECT_IO, id.is_direct());
+            self.mount.open_file_count.send_modify(|count| *count += 1);
+            (FileHandle(id.0), flags)
+        })
+    }
+
+    pub async fn release_handle(&self, handle: HandleId) -> Result<(), Failure> {
+        let result = self.mount.vfs.release_file(handle).await;
+        self.mount.unread_replies.borrow_mut().remove(&handle);
+        self.mount.open_file_count.send_modify(|count| *count -= 1);
+        Ok(result?)
+    }
+
+    pub async fn read_data(
+        &self,
+        handle: HandleId,
+        offset: u64,
+        length: u32,
+        is_direct: bool,
+    ) -> Result<Bytes, Failure> {
+        Ok(self.mount.vfs.read_data(self.thread_id, handle, offset, length, !is_direct).await?)
+    }
+
+    pub async fn write_data(&self, write: Write) -> Result<u32, Failure> {
+        let (vfs, Write { handle, offset, data, write_flags, open_flags, is_direct }) = (&self.mount.vfs, write);
+        if write_flags.contains(WriteFlags::FUSE_WRITE_CACHE) {
+            vfs.write_back(handle, offset, &data).await?;
+            return Ok(data.len() as u32);
+        }
+        let mut is_append = open_flags.0 & libc::O_APPEND != 0;
+        if vfs.is_append_ambiguous(handle, offset)
+            && let Some(call) = SystemCall::read(&self.mount, self.thread_id).await
+        {
+            is_append = call.get_append_flag().unwrap_or(is_append);
+        }
+        let is_synchronous = open_flags.0 & libc::O_DSYNC != 0;
+        let request = WriteRequest { offset, data: &data, is_direct, is_append, is_synchronous };
+        self.run_edit(async |caller| vfs.write_data(caller, handle, request).await).await?;
+        Ok(data.len() as u32)
+    }
+
+    /// Space is not reserved: chunks are immutable, so each write needs new space anyway.
+    pub async fn allocate_space(
+        &self,
+        handle: HandleId,
+        offset: u64,
+        length: u64,
+        mode: FallocateFlags,
+    ) -> Result<(), Failure> {
+        if !FallocateFlags::all().contains(mode) {
+            return Err(Errno::EOPNOTSUPP.into());
+        }
+        let mode = Allocation {
+            zeroes_range: mode.intersects(FallocateFlags::FALLOC_FL_PUNCH_HOLE | FallocateFlags::FALLOC_FL_ZERO_RANGE),
+            keeps_size: mode.contains(FallocateFlags::FALLOC_FL_KEEP_SIZE),
+        };
+        self.run_edit(async |caller| self.mount.vfs.allocate_range(caller, handle, offset, length, mode).await).await
+    }
+}

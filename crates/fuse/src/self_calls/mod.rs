@@ -1,0 +1,190 @@
+//! Implements [`Kernel`] by notifications, and by system calls that the mount makes on its own files.
+//!
+//! FUSE has no notification that takes the lock of an inode, reads or lowers its size, or waits for its write-backs. System
+//! calls do all that. So *control threads* open each node that needs it in a hidden *control directory*, and make those calls
+//! on the resulting *control descriptor*. The mount answers their requests without waiting for anything.
+
+mod descriptors;
+mod pool;
+mod requests;
+mod system_calls;
+
+use std::cell::{Cell, RefCell};
+use std::io;
+use std::ops::Range;
+use std::os::fd::BorrowedFd;
+use std::rc::Rc;
+use std::sync::Arc;
+
+use fuser::{Errno, InitFlags, ReplyLseek};
+use futures_util::FutureExt;
+use nix::unistd::{SysconfVar, Whence, lseek, sysconf};
+use pandofs_runtime::{HashMap, SharedRuntime};
+use pandofs_vfs::{ControlCall, InodeLock, Kernel, KernelCall, KernelFeatures, NoControlDescriptor};
+use tokio::sync::oneshot;
+
+use self::descriptors::{Access, ControlDescriptor, ControlDirectory};
+use self::pool::ThreadPool;
+pub(crate) use self::pool::{Activity, leave_descriptor_table};
+pub(crate) use self::requests::CONTROL_HANDLE;
+use crate::kernel_cache::KernelCache;
+use crate::kernel_version::KERNEL_VERSION;
+use crate::mount_paths::MountPaths;
+use crate::nodes::NodeId;
+
+/// Above the ids of all aliases.
+const CONTROL_DIRECTORY_NODE: NodeId = u64::MAX - 2;
+/// From this version on, a `read` that has waited for a page looks it up again.
+const FIRST_RECHECKING_VERSION: (u32, u32) = (6, 0);
+
+/// The kernel holds the inode lock until it gets this reply.
+struct WithheldReply(Option<ReplyLseek>);
+
+impl Drop for WithheldReply {
+    fn drop(&mut self) {
+        self.0.take().expect("only `drop` takes the reply").error(Errno::ENXIO);
+    }
+}
+
+pub(crate) struct SelfCalls {
+    runtime: SharedRuntime,
+    kernel_cache: Rc<KernelCache>,
+    capabilities: InitFlags,
+    directory: Arc<ControlDirectory>,
+    descriptors: RefCell<HashMap<NodeId, Arc<ControlDescriptor>>>,
+    /// By the offset of their `lseek`.
+    lock_requests: Rc<RefCell<HashMap<u64, oneshot::Sender<InodeLock>>>>,
+    lock_request_count: Cell<u64>,
+}
+
+impl SelfCalls {
+    pub fn start(
+        runtime: SharedRuntime,
+        kernel_cache: Rc<KernelCache>,
+        capabilities: InitFlags,
+        mount_paths: Arc<MountPaths>,
+    ) -> io::Result<Rc<Self>> {
+        Ok(Rc::new(Self {
+            directory: ControlDirectory::new(ThreadPool::start()?, mount_paths, runtime.generate_random()),
+            runtime,
+            kernel_cache,
+            capabilities,
+            descriptors: RefCell::default(),
+            lock_requests: Rc::default(),
+            lock_request_count: Cell::new(0),
+        }))
+    }
+
+    /// Keeps the control directory reachable until the mount has left this mount namespace and `last_release` has then completed.
+    pub async fn hold_directory(&self, last_release: impl Future) {
+        let run_job = |job: fn(&ControlDirectory) -> io::Result<()>| {
+            let directory = self.directory.clone();
+            self.directory.pool.start_job(move || job(&directory))
+        };
+        if let Err(error) = run_job(|directory| Ok(directory.create_detached_mount()?)).await {
+            return tracing::debug!(%error, "control descriptors will be opened by path");
+        }
+        match run_job(|directory| directory.mount_paths.wait_for_unmount()).await {
+            Ok(()) => drop(last_release.await),
+            Err(error) => {
+                tracing::warn!(%error, "cannot watch the mount table; control descriptors will be opened by path")
+            }
+        }
+        let directory = self.directory.clone();
+        self.directory.pool.start_job(move || directory.close_detached_mount()).await;
+    }
+
+    /// `None` unless `thread_id` is a control thread.
+    pub fn find_activity(&self, thread_id: u32) -> Option<Activity> {
+        self.directory.pool.find_activity(thread_id)
+    }
+
+    /// Serves the `lseek` of a control descriptor, for which the kernel has taken the inode lock.
+    pub fn deliver_inode_lock(&self, offset: u64, reply: ReplyLseek) {
+        let lock = Box::new(WithheldReply(Some(reply)));
+        if let Some(sender) = self.lock_requests.borrow_mut().remove(&offset) {
+            drop(sender.send(lock));
+        }
+    }
+
+    fn start_call<T: Send + 'static>(
+        &self,
+        node: NodeId,
+        access: Access,
+        call: impl FnOnce(BorrowedFd) -> nix::Result<T> + Send + 'static,
+    ) -> ControlCall<T> {
+        let create_descriptor = || ControlDescriptor::new(self.directory.clone(), node);
+        let descriptor = self.descriptors.borrow_mut().entry(node).or_insert_with(create_descriptor).clone();
+        let result = self.directory.pool.start_job(move || descriptor.run_call(access, call));
+        Box::pin(async move {
+            let log_error = |error: &_| tracing::debug!(node, ?access, %error, "a call on a control descriptor failed");
+            result.await.inspect_err(log_error).or(Err(NoControlDescriptor))
+        })
+    }
+}
+
+impl Kernel for SelfCalls {
+    fn get_features(&self) -> KernelFeatures {
+        KernelFeatures {
+            page_bytes: sysconf(SysconfVar::PAGE_SIZE).ok().flatten().expect("Linux has a page size") as u64,
+            can_map_direct_handles: self.capabilities.contains(InitFlags::FUSE_DIRECT_IO_ALLOW_MMAP),
+            may_read_dropped_pages: *KERNEL_VERSION < FIRST_RECHECKING_VERSION,
+        }
+    }
+
+    fn expire_attributes(&self, node: NodeId) {
+        self.kernel_cache.expire_attributes(node);
+    }
+
+    fn invalidate_pages(&self, node: NodeId, range: Range<u64>) -> KernelCall<()> {
+        Box::pin(self.kernel_cache.start_page_invalidation(node, range))
+    }
+
+    fn lock_inode(&self, node: NodeId) -> ControlCall<InodeLock> {
+        self.lock_request_count.update(|count| count + 1);
+        let (offset, requests) = (self.lock_request_count.get(), self.lock_requests.clone());
+        let (sender, receiver) = oneshot::channel();
+        requests.borrow_mut().insert(offset, sender);
+        let call = self.start_call(node, Access::Handle, move |file| Ok(lseek(file, offset as i64, Whence::SeekData)));
+        self.runtime.spawn(call.map(move |_| drop(requests.borrow_mut().remove(&offset))));
+        Box::pin(receiver.map(|lock| lock.or(Err(NoControlDescriptor))))
+    }
+
+    fn read_cached_size(&self, node: NodeId) -> ControlCall<u64> {
+        self.start_call(node, Access::Attributes, |file| system_calls::read_size(file, libc::AT_STATX_DONT_SYNC))
+    }
+
+    fn refresh_attributes(&self, node: NodeId) -> ControlCall<()> {
+        self.start_call(node, Access::Attributes, |file| {
+            system_calls::read_size(file, libc::AT_STATX_FORCE_SYNC).map(drop)
+        })
+    }
+
+    fn start_write_back(&self, node: NodeId) -> ControlCall<()> {
+        self.start_call(node, Access::Handle, |file| {
+            system_calls::start_write_back(file);
+            Ok(())
+        })
+    }
+
+    fn probe_write_backs(&self, node: NodeId, range: Range<u64>) -> ControlCall<()> {
+        self.start_call(node, Access::Reads, |file| {
+            system_calls::probe_write_backs(file, range);
+            Ok(())
+        })
+    }
+
+    fn prepare_permission_change(&self, node: NodeId) -> KernelCall<()> {
+        match nix::unistd::geteuid().is_root() {
+            true => Box::pin(async {}),
+            false => Box::pin(self.start_call(node, Access::Handle, |_| Ok(())).map(drop)),
+        }
+    }
+
+    fn close_control_descriptor(&self, node: NodeId) {
+        if self.descriptors.borrow_mut().remove(&node).is_some() {
+            // The name would keep the inode and the pages of a deleted file in the kernel.
+            self.kernel_cache.start_dentry_removal((CONTROL_DIRECTORY_NODE, node.to_string().into()));
+        }
+    }
+}

@@ -77,6 +77,7 @@ pub(crate) struct Context {
 }
 
 impl MountState {
+    #[allow(clippy::too_many_arguments)]
     pub fn new(
         client: Client,
         page_notifications: PageNotifications,

@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use fuser::{Errno, FallocateFlags, FileHandle, FopenFlags, INodeNo, OpenFlags, WriteFlags};
 use pandofs_client::open_file::File;
-use pandofs_client::{Capabilities, Credentials, Inode};
+use pandofs_client::{Capabilities, Credentials, Inode, ThreadId};
 use pandofs_vfs::{Allocation, Caller, Handle, HandleId, WriteRequest};
 use std::rc::Rc;
 
@@ -36,6 +36,14 @@ impl Context {
             handle.get_file().update_inode().await?;
         }
         Ok(self.resolve_node(node))
+    }
+
+    /// Attributes the next call on `handle` to the thread of this request.
+    pub fn use_handle(&self, FileHandle(id): FileHandle) -> HandleId {
+        if let Ok(handle) = self.mount.vfs.get_handle(HandleId(id)) {
+            handle.get_file().set_thread(ThreadId(self.thread_id));
+        }
+        HandleId(id)
     }
 
     pub async fn run_edit<T>(

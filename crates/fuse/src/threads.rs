@@ -30,6 +30,11 @@ pub(crate) fn read_thread_state(thread_id: u32) -> ThreadState {
     }
 }
 
+/// `None` if the thread has exited, or is in another PID namespace.
+pub(crate) fn read_process_id(thread_id: u32) -> Option<u32> {
+    list_fields(&read_process_file(&thread_id.to_string(), "status"), "Tgid:").next()?.parse().ok()
+}
+
 /// The process of `thread_id`, and its ancestors. `None` if it has exited, or is in another PID namespace.
 pub(crate) fn read_lineage(thread_id: u32) -> Option<Rc<[u32]>> {
     let (mut lineage, mut next) = (Vec::new(), thread_id);

@@ -6,6 +6,7 @@
 mod audit;
 mod fallbacks;
 mod peer_leases;
+mod pinned;
 mod scan;
 
 use std::collections::VecDeque;
@@ -23,6 +24,7 @@ use pandofs_transport::ShardId;
 use self::audit::ContentAudit;
 use self::fallbacks::NeededFallbacks;
 use self::peer_leases::update_peer_leases;
+use self::pinned::PinnedReferences;
 use self::scan::{RowScan, run_with_snapshots};
 use crate::rows::{list_manifest_ranges, list_row_manifests};
 
@@ -137,7 +139,10 @@ impl ContentCollector {
             let (scans, has_log_references) = (Vec::new(), !awaited.is_empty());
             let mut references =
                 SiteReferences { store, sources: &sources, scans, awaited, has_log_references, scan_time };
-            let has_deferred = collector.mark_and_sweep(poll, epoch, &mut references).await?;
+            let mut pinned =
+                PinnedReferences::load(store, &snapshots[0], needs_space && poll.has_full_disk(), &mut references)
+                    .await?;
+            let has_deferred = collector.mark_and_sweep(poll, epoch, &mut pinned).await? || pinned.has_recent_versions;
             let has_recent_displacements =
                 sources.iter().flat_map(|source| &source.fallbacks).any(|each| each.has_recent_displacements);
             Ok(has_deferred

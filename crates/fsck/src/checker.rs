@@ -139,6 +139,9 @@ impl SiteChecker {
             }
             RowKey::VacatedName(_) => decode::<pandofs_crdt::VacatedName>(value).map(drop)?,
             RowKey::UnpublishedRestriction(_) => {}
+            RowKey::Unlinked(..) | RowKey::Truncated(_) => {
+                decode::<pandofs_namespace::rows::DiscardedVersion>(value).map(drop)?
+            }
             RowKey::TokenSecret => decode::<TokenSecret>(value).map(drop)?,
             RowKey::LoggedMoveCount => self.move_logs.entry(shard).or_default().move_count = decode(value)?,
             RowKey::Entry(location) => self.add_entry(shard, StoredEntry::decode_value(location, value)?, value),

@@ -12,6 +12,8 @@ pub(crate) fn is_site_local(key: &[u8]) -> bool {
         RowKey::decode(key),
         Some(
             RowKey::SplitRequest(_)
+                | RowKey::Unlinked(..)
+                | RowKey::Truncated(_)
                 | RowKey::TokenSecret
                 | RowKey::VacatedName(_)
                 | RowKey::RemoteUnlink(_)

@@ -8,14 +8,18 @@
 //! | directory | a directory's record, placement and visibility | a change of another depends on them | they can change |
 //! | token | whether a directory has a keep token | it gains or loses a subdirectory | it can gain its first or lose its last |
 //! | creation | which directories `mkdir` has given one name in one parent | | `mkdir`, a change of access class, and merges that place one there |
+//! | path | an `Unlinked` row, which readers access under the group lock | | every change |
 //! | move log | the `LoggedMove` and `LoggedMoveCount` rows | | merges that log a move |
 //!
 //! Clients cache rows under leases on the file, group and header locks, so no change of those rows may skip its lock.
 //! A client can refer to any member of a union, so a change of one takes the group and header locks of all.
 
 use pandofs_crdt::{Inode, hash_name};
+use pandofs_protocol::NameHash;
 pub(crate) use pandofs_protocol::cache::{get_file_lock, get_group_lock, get_header_lock};
 use pandofs_store::LockId;
+
+use crate::rewrites::PathHash;
 
 /// Never held: `Counts` changes only by deltas, and its readers accept a value that lags.
 pub(crate) const COUNTS_LOCK: LockId = compose_lock(0, Inode::ROOT, 0);
@@ -37,6 +41,10 @@ pub(crate) fn get_token_lock(inode: Inode) -> LockId {
 
 pub(crate) fn get_creation_lock(parent: Inode, name: &[u8]) -> LockId {
     compose_lock(9, parent, hash_name(name))
+}
+
+pub(crate) fn get_path_lock(path_hash: PathHash, name_hash: NameHash) -> LockId {
+    LockId::new(12, u64::from_be_bytes(path_hash.0), name_hash.0)
 }
 
 const fn compose_lock(kind: u8, inode: Inode, detail: u64) -> LockId {

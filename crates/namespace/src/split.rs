@@ -14,8 +14,8 @@ use pandofs_store::{JobAborted, JobStep, LockMode, Row, Write};
 use pandofs_transport::ShardId;
 use serde::{Deserialize, Serialize};
 
-use crate::application::NodeState;
-use crate::locks::{get_directory_lock, get_header_lock};
+use crate::application::{NodeState, scan_range};
+use crate::locks::{get_directory_lock, get_header_lock, get_path_lock};
 use crate::rows::{Header, RowKey, decode_entry_row, ranges, read_entry_hash};
 use crate::writes::{write_directory, write_entry, write_union};
 
@@ -36,6 +36,8 @@ struct Partition {
     union: Option<Union>,
     entries: Vec<Entry>,
     vacated_names: Vec<Row>,
+    /// Copies of the `Unlinked` rows, by name hash.
+    unlinked_rows: Vec<(NameHash, Bytes)>,
 }
 
 /// Splits `directory` with all members of its union. Returns the messages for [`accept_partition`].
@@ -75,6 +77,7 @@ pub(crate) async fn distribute_entries(
             union: union.cloned(),
             entries: Vec::new(),
             vacated_names: Vec::new(),
+            unlinked_rows: Vec::new(),
         };
         partitions[shard.to_index()] = Some(partition);
     }
@@ -106,6 +109,15 @@ pub(crate) async fn distribute_entries(
             partition.as_mut().expect("the name is beyond partition 0").vacated_names.push((key, value));
         }
     }
+    if let Some(path_hash) = header.get_path_hash(directory) {
+        let table = step.get_table().clone();
+        for (key, value) in scan_range(&table, ranges::get_unlinked_range(path_hash, shards.get_partition_start(1))) {
+            step.yield_if_due().await?;
+            let Some(RowKey::Unlinked(_, name_hash)) = RowKey::decode(&key) else { continue };
+            let partition = &mut partitions[shards.get_partition_shard(directory, name_hash).to_index()];
+            partition.as_mut().expect("the name is beyond partition 0").unlinked_rows.push((name_hash, value));
+        }
+    }
     probe!("namespace.directory_split");
     probe!("namespace.revived_member_split" if header.state == DirectoryState::Revived);
     let file_partitions =
@@ -135,7 +147,7 @@ pub(crate) async fn accept_partition(
         let record = DirectoryRecord { file_partitions, ..record.expect("a revived directory has a record") };
         write_directory(directory, &record, &mut |write| step.write(write));
     }
-    let Some(Partition { mut header, union, entries, vacated_names }) = partition else { return Ok(()) };
+    let Some(Partition { mut header, union, entries, vacated_names, unlinked_rows }) = partition else { return Ok(()) };
     step.lock(get_header_lock(directory), LockMode::Exclusive).await?;
     for entry in &entries {
         step.yield_if_due().await?;
@@ -144,6 +156,12 @@ pub(crate) async fn accept_partition(
     for (key, value) in vacated_names {
         step.yield_if_due().await?;
         step.write(Write::Put { key, value });
+    }
+    for (name_hash, value) in unlinked_rows {
+        let path_hash = header.get_path_hash(directory).expect("the rows were found by this hash");
+        step.yield_if_due().await?;
+        step.lock(get_path_lock(path_hash, name_hash), LockMode::Exclusive).await?;
+        step.write(Write::Put { key: RowKey::Unlinked(path_hash, name_hash).encode(), value });
     }
     step.write(Write::Put { key: RowKey::Header(directory).encode(), value: encode(&header) });
     if header.state != DirectoryState::Live {

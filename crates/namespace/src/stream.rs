@@ -1,20 +1,38 @@
-//! The format in which operations travel between sites: a version byte, one [`Operation`], and its [`ListingChanges`].
-//! Version 1 lacks the latter. Version 3 is like 2, and marks the first write after a truncation to zero.
-//! If the version byte has [`CONTEXT_FLAG`], an [`OperationContext`] follows.
+//! The format in which operations travel between sites: a version byte with flags, one [`Operation`], its [`ListingChanges`], an
+//! optional [`OperationContext`], and [`Extensions`]. Versions 2 and 3 end after the listing changes, and version 1 before them.
+//! Version 3 stands for version 2 with [`REWRITE_FLAG`].
 //!
 //! An operation is published on the shard that holds its record, and a manifest that refers to chunks is attached.
 
 use pandofs_chunks::Manifest;
 use pandofs_crdt::{Change, FileChange, FileKind, FileUpdate, Inode, ListingChange, Operation, OperationContext};
 use pandofs_protocol::ShardMap;
-use pandofs_runtime::codec::{decode, decode_prefix, encode};
+use pandofs_runtime::codec::{DecodeError, Extensions, decode, decode_prefix, encode};
+use pandofs_runtime::probe;
 use pandofs_store::{Attachment, JobAborted, RemoteOperations, SupersededAttachment, Transaction};
 use pandofs_transport::ShardId;
 use smallvec::SmallVec;
 
-const STREAM_VERSION: u8 = 2;
-const REWRITE_VERSION: u8 = 3;
-const CONTEXT_FLAG: u8 = 0x80;
+use crate::rewrites::{PathHash, Predecessor};
+
+const STREAM_VERSION: u8 = 4;
+const VERSION_MASK: u8 = 0x3F;
+const REWRITE_FLAG: u8 = 0x40;
+const PREDECESSOR_FLAG: u8 = 0x80;
+
+const PREDECESSOR_TAG: u8 = 0;
+const PATH_HASH_TAG: u8 = 1;
+
+/// What the origin states about an operation.
+#[derive(Default)]
+pub(crate) struct Annotations {
+    pub listing_changes: ListingChanges,
+    pub context: Option<OperationContext>,
+    /// For a creation, link or rename.
+    pub predecessor: Option<Predecessor>,
+    /// For the first attributes of a directory.
+    pub path_hash: Option<PathHash>,
+}
 
 /// One for each of the `touched_parents` of an operation.
 pub(crate) type ListingChanges = SmallVec<[ListingChange; 2]>;
@@ -24,8 +42,7 @@ pub(crate) fn publish_operation(
     transaction: &mut Transaction,
     shards: ShardMap,
     operation: &Operation,
-    listing_changes: &ListingChanges,
-    context: Option<OperationContext>,
+    Annotations { listing_changes, context, predecessor, path_hash }: &Annotations,
     files: &[FileUpdate],
     is_rewrite: bool,
 ) {
@@ -38,11 +55,11 @@ pub(crate) fn publish_operation(
     let attachment = create_attachment(operation)
         .map(|attachment| Attachment { superseded: find_superseded_attachment(operation, files), ..attachment });
     let is_write = matches!(operation.change, Change::File(FileChange::Write { .. }));
-    let version = if is_rewrite && is_write { REWRITE_VERSION } else { STREAM_VERSION };
-    let payload = match context {
-        Some(context) => encode(&(version | CONTEXT_FLAG, operation, listing_changes, context)),
-        None => encode(&(version, operation, listing_changes)),
-    };
+    let flags = u8::from(is_rewrite && is_write) * REWRITE_FLAG + u8::from(predecessor.is_some()) * PREDECESSOR_FLAG;
+    let mut extensions = Extensions::default();
+    predecessor.iter().for_each(|predecessor| extensions.set(PREDECESSOR_TAG, predecessor));
+    path_hash.iter().for_each(|path_hash| extensions.set(PATH_HASH_TAG, path_hash));
+    let payload = encode(&(STREAM_VERSION | flags, operation, listing_changes, context, extensions));
     transaction.publish(shard, payload, attachment);
 }
 
@@ -81,7 +98,27 @@ pub(crate) fn peek_payload_inode(payload: &[u8]) -> Option<Inode> {
 }
 
 pub(crate) fn is_rewrite(payload: &[u8]) -> bool {
-    payload.first().is_some_and(|version| version & !CONTEXT_FLAG == REWRITE_VERSION)
+    payload.first().is_some_and(|&version| version == 3 || version & REWRITE_FLAG != 0)
+}
+
+/// False for an operation of formats 1 to 3.
+pub fn names_predecessors(payload: &[u8]) -> bool {
+    payload.first().is_some_and(|version| version & VERSION_MASK >= STREAM_VERSION)
+}
+
+/// Decodes nothing if the operation has no predecessor.
+pub fn peek_predecessor(payload: &[u8]) -> Option<Predecessor> {
+    payload.first().filter(|&version| version & PREDECESSOR_FLAG != 0)?;
+    decode_current_version(&payload[1..]).ok()?.1.predecessor
+}
+
+fn decode_current_version(body: &[u8]) -> Result<(Operation, Annotations), DecodeError> {
+    let (operation, listing_changes, context, extensions): (Operation, _, _, Extensions) = decode(body)?;
+    let (predecessor, path_hash) = (extensions.get(PREDECESSOR_TAG), extensions.get(PATH_HASH_TAG));
+    if let Some(Predecessor { inode, .. }) = predecessor {
+        probe!("namespace.predecessor_received" with (operation.inode, inode));
+    }
+    Ok((operation, Annotations { listing_changes, context, predecessor, path_hash }))
 }
 
 /// The operation of a `payload` of any version.
@@ -90,21 +127,16 @@ pub(crate) fn peek_operation(payload: &[u8]) -> Option<Operation> {
 }
 
 /// An operation cannot be skipped, so one that this build cannot read stops merging until the node is upgraded.
-pub(crate) fn decode_operation(
-    item: &RemoteOperations,
-) -> Result<(Operation, ListingChanges, Option<OperationContext>), JobAborted> {
+pub(crate) fn decode_operation(item: &RemoteOperations) -> Result<(Operation, Annotations), JobAborted> {
     let origin = item.origin.0;
-    let result = match item.payload.first() {
-        Some(1) => decode(&item.payload[1..]).map(|operation| (operation, ListingChanges::new(), None)),
-        Some(&(STREAM_VERSION | REWRITE_VERSION)) => {
-            decode(&item.payload[1..]).map(|(operation, changes)| (operation, changes, None))
-        }
-        Some(version) if matches!(version ^ CONTEXT_FLAG, STREAM_VERSION | REWRITE_VERSION) => {
-            decode(&item.payload[1..]).map(|(operation, changes, context)| (operation, changes, Some(context)))
-        }
+    let result = match item.payload.first().map(|version| version & VERSION_MASK) {
+        Some(1) => decode(&item.payload[1..]).map(|operation| (operation, Annotations::default())),
+        Some(2 | 3) => decode(&item.payload[1..])
+            .map(|(operation, listing_changes)| (operation, Annotations { listing_changes, ..Annotations::default() })),
+        Some(STREAM_VERSION) => decode_current_version(&item.payload[1..]),
         version => {
             tracing::error!(
-                "site {origin} sends operations of version {version:?}; this build reads 1 to {REWRITE_VERSION}"
+                "site {origin} sends operations of version {version:?}; this build reads 1 to {STREAM_VERSION}"
             );
             return Err(JobAborted);
         }

@@ -62,6 +62,7 @@ pub const PROBES: &[(&str, u64)] = &[
     ("namespace.partition_read_shared", 2000),
     ("namespace.placements_pruned", 200),
     ("namespace.purge_deferred", 200),
+    ("namespace.predecessor_received", 20_000),
     ("namespace.record_bytes_accessed", 200),
     ("namespace.revival_followed", 200),
     ("namespace.revived_member_split", 2000),

@@ -17,7 +17,7 @@ use super::exposure::OperationContexts;
 use crate::application::NodeState;
 use crate::rows::{HeaderDelta, decode_stored};
 use crate::split::SplitMessage;
-use crate::stream::decode_operation;
+use crate::stream::{Annotations, decode_operation};
 
 #[derive(Default, Serialize, Deserialize)]
 pub(super) struct Message {
@@ -64,13 +64,14 @@ impl DecodedCut {
         let (mut operations, mut headers) = (Vec::with_capacity(items.len()), HeaderDeltas::default());
         let mut contexts = OperationContexts::default();
         for item in items {
-            let (operation, listing_changes, context) = decode_operation(item)?;
+            let (operation, Annotations { listing_changes, context, path_hash, .. }) = decode_operation(item)?;
             contexts.extend(context.map(|context| ((operation.inode, operation.stamp.timestamp), context)));
             for (index, parent) in operation.list_touched_parents().enumerate() {
                 let delta = HeaderDelta::from_touch(operation.stamp, listing_changes.get(index).copied());
                 headers.entry(parent).or_default().merge(delta);
             }
-            if let Some(delta) = HeaderDelta::from_operation(&operation) {
+            if let Some(mut delta) = HeaderDelta::from_operation(&operation) {
+                delta.merge_path_hash(path_hash);
                 headers.entry(operation.inode).or_default().merge(delta);
             }
             operations.push(operation);

@@ -13,7 +13,7 @@ use super::view::LockedHeader;
 use crate::locks::get_file_lock;
 use crate::retention::record_local_overwrites;
 use crate::rows::{Counts, HeaderDelta};
-use crate::stream::{ListingChanges, publish_operation};
+use crate::stream::publish_operation;
 use crate::union::successors::write_successor;
 use crate::writes::{
     FileSummary, FileTotals, write_collision, write_counts, write_directory, write_entry, write_file, write_header,
@@ -22,10 +22,10 @@ use crate::writes::{
 
 /// By directory and shard. Most calls change one or two headers.
 #[derive(Default)]
-struct HeaderDeltas(SmallVec<[((Inode, ShardId), HeaderDelta); 4]>);
+pub(super) struct HeaderDeltas(SmallVec<[((Inode, ShardId), HeaderDelta); 4]>);
 
 impl HeaderDeltas {
-    fn get_delta(&mut self, directory: Inode, shard: ShardId) -> &mut HeaderDelta {
+    pub fn get_delta(&mut self, directory: Inode, shard: ShardId) -> &mut HeaderDelta {
         let index = self.0.binary_search_by_key(&(directory, shard), |(key, _)| *key).unwrap_or_else(|index| {
             self.0.insert(index, ((directory, shard), HeaderDelta::default()));
             index
@@ -63,23 +63,20 @@ impl Mutation<'_, '_> {
             self.add_header_delta(change.inode, HeaderDelta::from_state(change.after), &mut deltas)?;
         }
         for operation in &plan.operations {
-            let mut listing_changes = ListingChanges::new();
+            let mut annotations = self.track_rewrite(operation, plan, &mut deltas)?;
             for parent in operation.list_touched_parents() {
-                listing_changes.push(self.add_touch(parent, operation.stamp, &plan.entries, &mut deltas)?);
+                annotations.listing_changes.push(self.add_touch(
+                    parent,
+                    operation.stamp,
+                    &plan.entries,
+                    &mut deltas,
+                )?);
             }
             if let Some(delta) = HeaderDelta::from_operation(operation) {
                 self.add_header_delta(operation.inode, delta, &mut deltas)?;
             }
-            let context = self.create_operation_context(operation, plan);
-            publish_operation(
-                self.transaction,
-                self.state.shards,
-                operation,
-                &listing_changes,
-                context,
-                &plan.files,
-                is_rewrite,
-            );
+            annotations.context = self.create_operation_context(operation, plan);
+            publish_operation(self.transaction, self.state.shards, operation, &annotations, &plan.files, is_rewrite);
         }
         for &mut ((directory, shard), ref mut delta) in &mut deltas.0 {
             delta.set_xattr_horizon(|| self.state.get_stable_timestamps(self.shard).horizon);

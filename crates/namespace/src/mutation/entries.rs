@@ -141,7 +141,7 @@ impl Mutation<'_, '_> {
         let source = Location::new(rename.source_parent, rename.source_name.clone());
         let target = Location::new(rename.target_parent, rename.target_name.clone());
         let (source_slot, target_slot) = (self.look_up_slot(&source), self.look_up_slot(&target));
-        let prefetch = self.prefetch_vacated_name(&target);
+        let prefetch = self.prefetch_vacated_name(&target).and(self.prefetch_unlinked_version(&target));
         let source_slot = source_slot?;
         let moved = source_slot.get_claim().ok_or(Error::NotFound)?;
         let source_parent = Some(moved.location.parent);

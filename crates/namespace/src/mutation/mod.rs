@@ -21,6 +21,7 @@ mod removed_directory;
 mod restrictions;
 mod revival;
 mod revived_parents;
+mod rewrites;
 mod truncation;
 mod union_access;
 mod vacated_names;
@@ -50,6 +51,7 @@ use crate::application::NodeState;
 use crate::delegation::CommitQuery;
 use crate::permissions::User;
 use crate::retention::record_local_departures;
+use crate::rewrites::{PathHash, read_unlinked_row};
 use crate::rows::decode_stored;
 use crate::service::{Failure, NamespaceService, create_response};
 use crate::xattrs::authorize_xattr_change;
@@ -61,6 +63,8 @@ type CallResult<T> = Result<T, Failure<Interrupt>>;
 enum ComputedQuery {
     Excerpt(ExcerptRequest),
     Commit(CommitQuery),
+    Unlinked(ShardId, Inode, NameHash),
+    PathHash(Inode),
 }
 
 pub(crate) fn serve_computed_query(
@@ -72,6 +76,12 @@ pub(crate) fn serve_computed_query(
     match decode_stored(request) {
         ComputedQuery::Excerpt(request) => serve_excerpt(state, store, request, pending),
         ComputedQuery::Commit(query) => encode(&state.answer_commit_query(query)),
+        ComputedQuery::Unlinked(shard, directory, name_hash) => {
+            read_unlinked_row(&state.get_table(shard), directory, name_hash).unwrap_or_default()
+        }
+        ComputedQuery::PathHash(directory) => {
+            encode(&PathHash::compute_from_records(&state.get_table(ShardId::TOPOLOGY), directory))
+        }
     }
 }
 

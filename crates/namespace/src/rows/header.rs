@@ -5,10 +5,12 @@ use pandofs_crdt::{
     Ownership, Stamp, Union,
 };
 use pandofs_protocol::{Attributes, DirectoryTimes, FileKind, FileTime};
+use pandofs_runtime::codec::Extensions;
 use serde::{Deserialize, Serialize};
 
-use super::decode_stored;
+use super::{PathHash, decode_stored};
 
+const PATH_HASH_TAG: u8 = 0;
 const ROOT_OWNERSHIP: Ownership = Ownership { uid: 0, gid: 0, mode: 0o1777 };
 const MAX_CTIME_LAG_NANOSECONDS: u64 = 1_000_000_000;
 
@@ -23,6 +25,7 @@ pub struct Header {
     pub subdirectory_count: u64,
     /// The directory's attributes are the merge of those of its partitions. Each has the current ownership.
     pub attributes: DirectoryAttributes,
+    pub extensions: Extensions,
 }
 
 impl Header {
@@ -49,6 +52,7 @@ impl Header {
             file_count: members.clone().map(|member| member.file_count).sum(),
             subdirectory_count: members.clone().map(|member| member.subdirectory_count).sum(),
             attributes: DirectoryAttributes::combine_members(members.map(|member| &member.attributes)),
+            extensions: Extensions::default(),
         }
     }
 
@@ -69,6 +73,11 @@ impl Header {
         self.attributes.common.ownership.get_value()
     }
 
+    /// `None` for a directory from formats 1 to 3, until a call needs its hash.
+    pub(crate) fn get_path_hash(&self, directory: Inode) -> Option<PathHash> {
+        if directory == Inode::ROOT { Some(PathHash::ROOT) } else { self.extensions.get(PATH_HASH_TAG) }
+    }
+
     pub(crate) fn apply_delta(&mut self, delta: &HeaderDelta) {
         let add = |count: u64, change| count.checked_add_signed(change).expect("an entry count is not negative");
         self.state = delta.state.unwrap_or(self.state);
@@ -78,6 +87,7 @@ impl Header {
             self.attributes.merge(attributes);
             self.attributes.common.prune_removed_xattrs(delta.xattr_horizon);
         }
+        merge_path_hash(&mut self.extensions, delta.extensions.get(PATH_HASH_TAG));
         self.attributes.merge_mtime(&delta.listing.mtime);
         delta.listing.merged_at.into_iter().for_each(|stamp| self.attributes.common.update_ctime(stamp));
     }
@@ -85,7 +95,7 @@ impl Header {
     /// The header of an empty partition other than the home partition.
     pub(crate) fn to_partition_copy(&self) -> Self {
         let attributes = copy_ownership(&self.attributes.common.ownership);
-        Self { state: self.state, is_split: true, attributes, ..Self::default() }
+        Self { state: self.state, is_split: true, attributes, extensions: self.extensions.clone(), ..Self::default() }
     }
 
     /// Requires the header of the home partition.
@@ -169,9 +179,15 @@ pub(crate) struct HeaderDelta {
     pub attributes: Option<Box<DirectoryAttributes>>,
     /// Extended attributes that were removed before this timestamp are forgotten.
     pub xattr_horizon: u64,
+    /// Has the tags of [`Header::extensions`].
+    pub extensions: Extensions,
 }
 
 impl HeaderDelta {
+    pub fn merge_path_hash(&mut self, path_hash: Option<PathHash>) {
+        merge_path_hash(&mut self.extensions, path_hash);
+    }
+
     /// Makes a delta that changes extended attributes also prune them. No two such deltas are in flight at once: a local
     /// call locks the header exclusively for one, and merges are serial.
     pub fn set_xattr_horizon(&mut self, get_horizon: impl FnOnce() -> u64) {
@@ -226,6 +242,7 @@ impl HeaderDelta {
 
     pub fn merge(&mut self, other: Self) {
         self.state = other.state.or(self.state);
+        self.merge_path_hash(other.extensions.get(PATH_HASH_TAG));
         self.file_count += other.file_count;
         self.subdirectory_count += other.subdirectory_count;
         self.listing.mtime.merge(&other.listing.mtime);
@@ -239,6 +256,13 @@ impl HeaderDelta {
 
     pub fn get_ownership(&self) -> Option<&AccessRegister> {
         Some(&self.attributes.as_ref()?.common.ownership).filter(|ownership| **ownership != AccessRegister::default())
+    }
+}
+
+/// Two calls can compute different hashes for a directory that is moving. Keeping the greater one lets their deltas commute.
+fn merge_path_hash(extensions: &mut Extensions, path_hash: Option<PathHash>) {
+    if let Some(path_hash) = path_hash.filter(|_| path_hash > extensions.get(PATH_HASH_TAG)) {
+        extensions.set(PATH_HASH_TAG, &path_hash);
     }
 }
 
@@ -287,7 +311,7 @@ mod tests {
             HeaderDelta::from_touch(stamp, Some(ListingChange { entry_digest: 0, anchor: 9, operation_count: 0 }));
         assert_eq!(
             encode(&new)[..],
-            [0, 0, 0, 2, 3, 2, 5, 1, 0, 14, 0, 9, 1, 1, 1, 1, 171, 244, 213, 191, 1, 1, 0, 0, 0, 0]
+            [0, 0, 0, 2, 3, 2, 5, 1, 0, 14, 0, 9, 1, 1, 1, 1, 171, 244, 213, 191, 1, 1, 0, 0, 0, 0, 0]
         );
     }
 }

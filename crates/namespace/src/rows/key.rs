@@ -7,6 +7,8 @@ use pandofs_storage::HistoryTags;
 use pandofs_transport::SiteId;
 use smallvec::SmallVec;
 
+use crate::rewrites::PathHash;
+
 const FILE: u8 = 1;
 const TOMBSTONE: u8 = 2;
 const ALIAS: u8 = 3;
@@ -43,7 +45,9 @@ const SUCCESSOR: u8 = 36;
 const DISPLACED: u8 = 40;
 const VACATED_NAME: u8 = 41;
 const TOUCHED: u8 = 42;
-const LAST_TAG: u8 = TOUCHED;
+const UNLINKED: u8 = 44;
+const TRUNCATED: u8 = 45;
+const LAST_TAG: u8 = TRUNCATED;
 
 /// The rows from which the tree can be read as of an earlier timestamp.
 pub const HISTORY_TAGS: HistoryTags = HistoryTags::new(&[
@@ -109,6 +113,8 @@ pub enum RowKey {
     UnionAccessRace(Inode),
     Successor(Inode),
     VacatedName(Location),
+    Unlinked(PathHash, NameHash),
+    Truncated(Inode),
 }
 
 impl RowKey {
@@ -173,6 +179,10 @@ impl RowKey {
             Self::Successor(inode) => encode_prefix(&[SUCCESSOR], *inode, &[]),
             Self::UnionScan(inode) => encode_prefix(&[UNION_SCAN], *inode, &[]),
             Self::VacatedName(location) => encode_location(&[VACATED_NAME], location, &[]),
+            Self::Unlinked(path_hash, name_hash) => {
+                join_fields([&[UNLINKED], &path_hash.0, &name_hash.0.to_be_bytes()])
+            }
+            Self::Truncated(inode) => encode_prefix(&[TRUNCATED], *inode, &[]),
             Self::Counts => join_fields([&[COUNTS]]),
         }
     }
@@ -194,6 +204,13 @@ impl RowKey {
             TOUCHED => {
                 let (origin, time) = (SiteId(key.try_get_u16().ok()?), key.try_get_u64().ok()?);
                 return Some(Self::Touched { origin, time, serial: u64::from_be_bytes(key.try_into().ok()?) });
+            }
+            UNLINKED => {
+                let (path_hash, name_hash) = key.split_first_chunk()?;
+                return Some(Self::Unlinked(
+                    PathHash(*path_hash),
+                    NameHash(u64::from_be_bytes(name_hash.try_into().ok()?)),
+                ));
             }
             INCOMPLETE => {
                 let (timestamp, inode) = key.get(2..)?.split_at_checked(TIMESTAMP_BYTES)?;
@@ -217,6 +234,7 @@ impl RowKey {
             (UNION_ACCESS_RACE, []) => Some(Self::UnionAccessRace(inode)),
             (SUCCESSOR, []) => Some(Self::Successor(inode)),
             (UNION_SCAN, []) => Some(Self::UnionScan(inode)),
+            (TRUNCATED, []) => Some(Self::Truncated(inode)),
             (SPLIT, []) => Some(Self::Split(inode)),
             (INACTIVE, []) => Some(Self::Inactive(inode)),
             (REVIVAL, []) => Some(Self::Revival { inode, successor: None }),
@@ -458,6 +476,19 @@ pub(crate) mod ranges {
         [FILE, TOMBSTONE, VERSION, RETAINED, DISPLACED].map(|tag| KeyRange::with_prefix([tag])).into()
     }
 
+    /// The `Unlinked` rows of a directory from the name hash `start` on.
+    pub fn get_unlinked_range(path_hash: PathHash, start: NameHash) -> KeyRange {
+        KeyRange {
+            start: RowKey::Unlinked(path_hash, start).encode(),
+            ..KeyRange::with_prefix(join_fields([&[UNLINKED], &path_hash.0]))
+        }
+    }
+
+    /// All `Unlinked` and `Truncated` rows.
+    pub fn get_discarded_range() -> KeyRange {
+        KeyRange::new(vec![UNLINKED], vec![TRUNCATED + 1])
+    }
+
     /// The rows that only a newer build writes.
     pub fn get_unknown_range() -> KeyRange {
         KeyRange::new(vec![LAST_TAG + 1], pandofs_storage::get_history_range(&KeyRange::all()).start)
@@ -488,6 +519,8 @@ mod tests {
             RowKey::VacatedName(location.clone()),
             RowKey::Entry(location),
             RowKey::Counts,
+            RowKey::Unlinked(PathHash::ROOT.append_name(b"d"), NameHash(5)),
+            RowKey::Truncated(inode),
             RowKey::SplitRequest(inode),
             RowKey::Inactive(inode),
             RowKey::Revival { inode, successor: None },

@@ -40,6 +40,8 @@
 //! | `UnionAccessRace` | `23` representative whose members give different access | [`AccessRace`] | its home |
 //! | `Successor` | `24` deleted member of a union that remained | a remaining member, and the timestamp of the deletion | each partition |
 //! | `VacatedName` | `29` parent hash name | [`VacatedName`](pandofs_crdt::VacatedName) | the partition of the name |
+//! | `Unlinked` | `2C` path hash of a directory, name hash | [`DiscardedVersion`] | the directory's home, and the partition of the name |
+//! | `Truncated` | `2D` inode | [`DiscardedVersion`] | the inode's home |
 //! | `Inactive` | `04` directory whose header is not live | empty | each partition of the directory |
 //!
 //! `File`, `Tombstone`, `Version`, `Link`, `Directory` and the attributes in `Header` are replicated state. The rest is derived from it,
@@ -69,6 +71,8 @@ use pandofs_runtime::probe;
 use pandofs_store::Row;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
+
+pub use crate::rewrites::{DiscardedVersion, PathHash, Predecessor};
 
 #[derive(Serialize, Deserialize)]
 pub struct LoggedMove {

@@ -15,6 +15,7 @@ mod histories;
 mod large_records;
 mod large_unions;
 mod moves;
+mod predecessors;
 mod scenarios;
 mod session;
 mod splits;

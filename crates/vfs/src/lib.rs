@@ -22,6 +22,8 @@
 //! `state` holds the pure state machines, `node` drives those of one open node, and `requests` has the entry points.
 
 mod error;
+#[cfg(feature = "testing")]
+pub mod fake;
 mod handle;
 mod kernel;
 mod node;

@@ -163,7 +163,7 @@ impl Node {
             edit.finish().await?;
         }
         if !mode.keeps_size {
-            let mut edit = self.start_edit(file, range.end..u64::MAX, Level::Write).await?;
+            let mut edit = self.start_edit(file, 0..0, Level::Write).await?;
             if range.end > file.get_size() {
                 edit.set_size(range.end)?;
                 running.is_growth = true;

@@ -1,0 +1,255 @@
+//! The system calls on an open file of the model.
+
+use std::rc::Rc;
+
+use pandofs_client::{AttributeChanges, FileLock, LockOwner, LockRange};
+
+use super::inode::{KernelInode, Page};
+use super::{FakeMount, MAX_WRITE_BYTES, PAGE_BYTES};
+use crate::state::pages::ALL_PAGES;
+use crate::{Error, HandleId, OpenFlags, WriteRequest};
+
+/// The only descriptor of an open file description, and its shared mapping. Dropping it removes both, without the request
+/// of [`Self::close`].
+pub struct Descriptor {
+    mount: Rc<FakeMount>,
+    inode: Rc<KernelInode>,
+    id: HandleId,
+    thread: u32,
+    is_append: bool,
+}
+
+impl Descriptor {
+    pub(super) fn new(
+        mount: &Rc<FakeMount>,
+        inode: Rc<KernelInode>,
+        id: HandleId,
+        thread: u32,
+        flags: OpenFlags,
+    ) -> Self {
+        inode.mappable_handles.borrow_mut().extend(id.is_mappable().then_some(id));
+        Self { mount: mount.clone(), inode, id, thread, is_append: flags.is_append }
+    }
+
+    pub fn is_mappable(&self) -> bool {
+        self.id.is_mappable()
+    }
+
+    /// The size that `sendfile` uses, without a request.
+    pub fn get_cached_size(&self) -> u64 {
+        self.inode.size.get()
+    }
+
+    /// `lseek(SEEK_END)`.
+    pub async fn seek_end(&self) -> Result<u64, Error> {
+        let _lock = self.inode.lock.lock().await;
+        self.update_attributes().await.map(|()| self.get_cached_size())
+    }
+
+    async fn update_attributes(&self) -> Result<(), Error> {
+        let (mount, inode, version) = (&self.mount, &self.inode, self.inode.attribute_version.get());
+        if inode.attribute_deadline.get() <= mount.client.get_runtime().get_monotonic_time() {
+            mount.wait_for_scheduler().await;
+            let attributes = mount.vfs.get_attributes(self.thread, inode.id, Some(self.id)).await?;
+            mount.deliver_attributes(inode, version, attributes.expect("the node has a handle")).await;
+        }
+        Ok(())
+    }
+
+    /// The page that contains `offset`. It has data at the last poll.
+    async fn fill_page(&self, offset: u64) -> Result<Rc<Page>, Error> {
+        let page = self.inode.get_page(offset);
+        if page.data.borrow().is_none() {
+            let _lock = page.lock.lock().await;
+            if page.data.borrow().is_none() {
+                self.inode.wait_for_write_backs(&(page.offset..page.offset + 1)).await;
+                let read = self.mount.vfs.read_data(self.thread, self.id, page.offset, PAGE_BYTES as u32, true);
+                let mut data = self.mount.send_request(read).await?.to_vec();
+                data.resize(PAGE_BYTES as usize, 0);
+                page.data.replace(Some(data));
+            }
+        }
+        Ok(page)
+    }
+
+    /// `pread`.
+    pub async fn read_at(&self, offset: u64, length: usize) -> Result<Vec<u8>, Error> {
+        if self.id.is_direct() {
+            let read = self.mount.vfs.read_data(self.thread, self.id, offset, length as u32, false);
+            return Ok(self.mount.send_request(read).await?.to_vec());
+        }
+        self.update_attributes().await?;
+        self.load_bytes(offset, length).await
+    }
+
+    /// Reads through the mapping, up to the kernel's size.
+    pub async fn load_bytes(&self, offset: u64, length: usize) -> Result<Vec<u8>, Error> {
+        let (mut bytes, get_end) = (Vec::new(), || self.get_cached_size().min(offset + length as u64));
+        while let position = offset + bytes.len() as u64
+            && position < get_end()
+        {
+            let page = self.fill_page(position).await?;
+            let range = position - page.offset..get_end().clamp(position, page.offset + PAGE_BYTES) - page.offset;
+            bytes
+                .extend(&page.data.borrow().as_ref().expect("it was filled")[range.start as usize..range.end as usize]);
+        }
+        Ok(bytes)
+    }
+
+    /// Replaces the byte at `offset` atomically through the mapping. Returns `false` if that is beyond the kernel's size.
+    pub async fn store_byte(&self, offset: u64, update: impl FnOnce(u8) -> u8) -> Result<bool, Error> {
+        assert!(self.id.is_mappable(), "handle {:?} cannot be mapped for writing", self.id);
+        let page = self.fill_page(offset).await?;
+        let is_in_file = offset < self.get_cached_size();
+        if let Some(data) = page.data.borrow_mut().as_mut().filter(|_| is_in_file) {
+            let byte = &mut data[(offset - page.offset) as usize];
+            *byte = update(*byte);
+            page.is_dirty.set(true);
+        }
+        Ok(is_in_file)
+    }
+
+    /// `pwrite`, which ignores `offset` after `O_APPEND`. After an error, a prefix of `data` can have been written.
+    pub async fn write_at(&self, offset: u64, data: &[u8]) -> Result<(), Error> {
+        let _lock = self.inode.lock.lock().await;
+        let offset = if self.is_append { self.get_cached_size() } else { offset };
+        let (end, mut position, mut result) = (offset + data.len() as u64, offset, Ok(()));
+        self.inode.is_size_unstable.set(!self.id.is_direct() && end > self.get_cached_size());
+        while position < end && result.is_ok() {
+            result =
+                self.write_part(position, &data[(position - offset) as usize..]).await.map(|count| position += count);
+        }
+        if position > offset {
+            self.inode.size.update(|size| size.max(position));
+        }
+        self.inode.expire_attributes();
+        self.inode.is_size_unstable.set(false);
+        result
+    }
+
+    /// Sends one request, and returns its length.
+    async fn write_part(&self, offset: u64, data: &[u8]) -> Result<u64, Error> {
+        let (is_direct, page) = (self.id.is_direct(), self.inode.get_page(offset));
+        let start = (offset - page.offset) as usize;
+        let data = &data[..data.len().min(if is_direct { MAX_WRITE_BYTES } else { PAGE_BYTES as usize - start })];
+        let mut page_lock = None;
+        if !is_direct {
+            page_lock = Some(page.lock.lock().await);
+            self.inode.wait_for_write_backs(&(page.offset..page.offset + 1)).await;
+            if data.len() as u64 == PAGE_BYTES {
+                page.data.replace(Some(data.to_vec()));
+            }
+            if let Some(page_data) = page.data.borrow_mut().as_mut() {
+                page_data[start..][..data.len()].copy_from_slice(data);
+                page_lock = None;
+            }
+        }
+        let request = WriteRequest { offset, data, is_direct, is_append: self.is_append, is_synchronous: false };
+        self.mount
+            .send_edit(self.thread, async |caller| self.mount.vfs.write_data(caller, self.id, request).await)
+            .await?;
+        drop(page_lock);
+        Ok(data.len() as u64)
+    }
+
+    /// `ftruncate`.
+    pub async fn set_size(&self, size: u64) -> Result<(), Error> {
+        self.truncate_inode(Some(self.id), size).await
+    }
+
+    pub(super) async fn truncate_inode(&self, handle: Option<HandleId>, size: u64) -> Result<(), Error> {
+        let (inode, vfs) = (&self.inode, &self.mount.vfs);
+        let (_lock, gate) = (inode.lock.lock().await, inode.write_back_gate.write().await);
+        inode.is_size_unstable.set(true);
+        let number = vfs.get_handle(self.id)?.get_file().get_known_attributes().inode;
+        let reply = self.mount.send_edit(self.thread, async |caller| {
+            let result =
+                vfs.set_attributes(caller, inode.id, number, handle, Some(size), AttributeChanges::default()).await;
+            result.map(|attributes| vfs.finish_attribute_change(self.thread, inode.id, attributes).size)
+        });
+        let result = reply.await.inspect(|&size| inode.size.set(size));
+        inode.expire_attributes();
+        drop(gate);
+        if let Ok(size) = result {
+            inode.truncate_pages(&self.mount, size).await;
+        }
+        inode.is_size_unstable.set(false);
+        result.map(drop)
+    }
+
+    /// `sync_file_range`.
+    pub async fn start_write_back(&self) {
+        self.inode.start_write_backs(&self.mount).await;
+    }
+
+    /// What the kernel does when memory is short.
+    pub fn drop_clean_pages(&self) {
+        let is_droppable = |page: &Rc<Page>| !page.is_dirty.get() && page.lock.try_lock().is_ok();
+        self.inode.list_pages(ALL_PAGES).into_iter().filter(is_droppable).for_each(|page| drop(page.data.take()));
+    }
+
+    /// `fsync`.
+    pub async fn sync(&self) -> Result<(), Error> {
+        let _lock = self.inode.lock.lock().await;
+        self.inode.start_write_backs(&self.mount).await;
+        self.inode.wait_for_write_backs(&ALL_PAGES).await;
+        self.inode.write_back_error.take().map_or(Ok(()), Err)?;
+        self.mount.send_request(self.mount.vfs.sync_file(self.id)).await
+    }
+
+    /// Releases the `fcntl` locks whose owner is the id of the thread. The release of the handle follows in the background.
+    pub async fn close(self) -> Result<(), Error> {
+        self.inode.start_write_backs(&self.mount).await;
+        let lock = self.inode.lock.lock().await;
+        self.inode.wait_for_write_backs(&ALL_PAGES).await;
+        drop(lock);
+        self.inode.write_back_error.take().map_or(Ok(()), Err)?;
+        let flush = self.mount.vfs.flush_file(self.thread, self.id, LockOwner::Fcntl(self.thread.into()));
+        self.mount.send_request(flush).await
+    }
+
+    pub async fn take_lock(&self, lock: FileLock, is_blocking: bool) -> Result<(), Error> {
+        let request = async {
+            let handle = self.mount.vfs.prepare_lock_call(self.thread, self.id).await?;
+            let file = handle.get_file();
+            if !is_blocking {
+                file.try_lock(lock).await?;
+            } else if !file.take_free_lock(lock).await? {
+                file.wait_for_lock(lock).await?;
+            }
+            self.mount.vfs.finish_lock(&handle).await;
+            Ok(())
+        };
+        self.mount.send_request(request).await
+    }
+
+    pub async fn unlock_range(&self, owner: LockOwner, range: LockRange) -> Result<(), Error> {
+        let request = async {
+            let handle = self.mount.vfs.prepare_lock_call(self.thread, self.id).await?;
+            Ok(handle.get_file().unlock_range(owner, range).await?)
+        };
+        self.mount.send_request(request).await
+    }
+
+    pub async fn find_conflicting_lock(&self, lock: FileLock) -> Result<Option<FileLock>, Error> {
+        let request = async {
+            let handle = self.mount.vfs.prepare_lock_call(self.thread, self.id).await?;
+            Ok(handle.get_file().find_conflicting_lock(lock).await?)
+        };
+        self.mount.send_request(request).await
+    }
+}
+
+impl Drop for Descriptor {
+    fn drop(&mut self) {
+        let (mount, inode, id) = (self.mount.clone(), self.inode.clone(), self.id);
+        self.mount.client.get_runtime().spawn(async move {
+            if id.is_mappable() {
+                inode.start_write_backs(&mount).await;
+                inode.mappable_handles.borrow_mut().retain(|&other| other != id);
+                inode.wait_for_write_backs(&ALL_PAGES).await;
+            }
+            let _ = mount.vfs.release_file(id).await;
+        });
+    }
+}

@@ -1,0 +1,119 @@
+//! A model of the kernel's side of a mount, for tests in virtual time.
+//!
+//! It has a page cache with page locks, a cached size with an attribute timeout, and an inode lock. Like Linux 5.10, it writes
+//! back from a copy of the page, so an invalidation does not wait for a write-back in flight. Each request, reply and call of
+//! the mount takes a random time. It caches no names, and checks no permissions.
+
+mod control;
+mod descriptor;
+mod inode;
+
+use std::cell::RefCell;
+use std::rc::Rc;
+use std::time::Duration;
+
+use pandofs_client::open_file::File;
+use pandofs_client::{Attributes, Client};
+use pandofs_runtime::HashMap;
+
+pub use self::descriptor::Descriptor;
+use self::inode::KernelInode;
+use crate::{Caller, Error, NodeId, OpenFlags, Vfs};
+
+pub const PAGE_BYTES: u64 = 4096;
+/// A longer direct write is sent in several requests.
+pub const MAX_WRITE_BYTES: usize = 16 << 10;
+const MAX_DELAY: Duration = Duration::from_micros(200);
+
+pub struct FakeMount {
+    client: Client,
+    vfs: Vfs,
+    inodes: RefCell<HashMap<NodeId, Rc<KernelInode>>>,
+}
+
+impl FakeMount {
+    pub fn new(client: Client) -> Rc<Self> {
+        Rc::new_cyclic(|mount| Self {
+            vfs: Vfs::new(client.clone(), Rc::new(control::FakeKernel(mount.clone()))),
+            client,
+            inodes: RefCell::default(),
+        })
+    }
+
+    /// For namespace calls.
+    pub fn get_client(&self) -> &Client {
+        &self.client
+    }
+
+    /// `open` without `O_CREAT`. The descriptor belongs to `thread`, which must make only one call at a time.
+    pub async fn open_file(self: &Rc<Self>, thread: u32, path: &[u8], flags: OpenFlags) -> Result<Descriptor, Error> {
+        match self.attempt_open(thread, path, flags).await {
+            Err(Error::OutdatedNode) => self.attempt_open(thread, path, flags).await,
+            result => result,
+        }
+    }
+
+    /// `open` with `O_CREAT`, after a lookup that has found nothing.
+    pub async fn create_file(self: &Rc<Self>, thread: u32, path: &[u8], flags: OpenFlags) -> Result<Descriptor, Error> {
+        let (parent, name) = self.client.resolve_parent(path).await?;
+        let file = File::create(&self.client, parent, name, 0o644, flags.get_open_options()).await?;
+        let handle = self.vfs.attach_created_file(thread, file, flags).await?;
+        let attributes = handle.get_file().get_known_attributes();
+        let inode = self.get_inode(self.vfs.record_lookup(attributes.inode, handle.get_node_id()));
+        let id = self.vfs.register_handle(handle);
+        self.deliver_attributes(&inode, inode.attribute_version.get(), attributes).await;
+        Ok(Descriptor::new(self, inode, id, thread, flags))
+    }
+
+    async fn attempt_open(
+        self: &Rc<Self>,
+        thread: u32,
+        path: &[u8],
+        mut flags: OpenFlags,
+    ) -> Result<Descriptor, Error> {
+        let (parent, name) = self.client.resolve_parent(path).await?;
+        let found = self.vfs.follow_lookup(thread, self.client.lookup(parent, name).await?).await?;
+        let inode = self.get_inode(self.vfs.look_up_node(found.inode));
+        self.deliver_attributes(&inode, inode.attribute_version.get(), found).await;
+        let truncates = std::mem::take(&mut flags.options.truncate);
+        let open = async {
+            let file = File::open(&self.client, found.inode, flags.get_open_options()).await?;
+            Ok::<_, Error>(self.vfs.register_handle(self.vfs.attach_opened_file(thread, inode.id, file, flags).await?))
+        };
+        let id = self.send_request(open).await?;
+        let descriptor = Descriptor::new(self, inode, id, thread, flags);
+        if truncates {
+            descriptor.truncate_inode(None, 0).await?;
+        }
+        Ok(descriptor)
+    }
+
+    fn get_inode(&self, id: NodeId) -> Rc<KernelInode> {
+        self.inodes.borrow_mut().entry(id).or_insert_with(|| Rc::new(KernelInode::new(id))).clone()
+    }
+
+    async fn wait_for_scheduler(&self) {
+        self.client.get_runtime().sleep_with_jitter(MAX_DELAY).await;
+    }
+
+    async fn send_request<T>(&self, request: impl Future<Output = T>) -> T {
+        self.wait_for_scheduler().await;
+        let reply = request.await;
+        self.wait_for_scheduler().await;
+        reply
+    }
+
+    async fn send_edit<T>(&self, thread: u32, request: impl AsyncFnOnce(&Caller) -> T) -> T {
+        let read_user = || self.client.get_credentials().clone();
+        self.send_request(request(&Caller { client: &self.client, thread, read_user: &read_user })).await
+    }
+
+    /// Sends the reply to a request that the kernel has made at `version` of the attributes.
+    async fn deliver_attributes(self: &Rc<Self>, inode: &Rc<KernelInode>, version: u64, attributes: Attributes) {
+        self.vfs.record_sent_size(inode.id, attributes.size);
+        let lease = self.vfs.get_attribute_lease(inode.id).unwrap_or_default();
+        let deadline = self.client.get_runtime().get_monotonic_time() + lease;
+        self.wait_for_scheduler().await;
+        inode.apply_attributes(self, version, attributes.size, deadline).await;
+    }
+}

@@ -1,0 +1,6 @@
+//! Mounts on the model of the kernel, against simulated clusters that run the production node code.
+
+mod fixture;
+mod handles;
+mod mappings;
+mod sizes;

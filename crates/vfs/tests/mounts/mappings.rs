@@ -1,0 +1,91 @@
+//! Shared writable mappings.
+
+use futures_util::future::join_all;
+use pandofs_client::Inode;
+
+use crate::fixture::*;
+
+#[test]
+fn mounts_that_map_one_file_lose_no_store() {
+    run_test(&[0; 5000], async |fixture| {
+        let increment_counters = async |index: u8| {
+            let mount = fixture.create_mount(AUSTIN);
+            let file = fixture.open_file(&mount, READ_WRITE).await;
+            let store = async {
+                for offset in [0, 4999].repeat(80) {
+                    assert!(file.store_byte(offset, |count| count + 1).await.unwrap());
+                    fixture.sleep_briefly().await;
+                }
+            };
+            // Each create collects the stores, so recalls meet write-backs in flight.
+            let mut marker_count = 0;
+            let create_marker = async || {
+                marker_count += 1;
+                let name = format!("marker-{index}-{marker_count}");
+                mount.get_client().create_file(Inode::ROOT, name.as_bytes(), 0o644, b"").await.unwrap();
+            };
+            fixture.repeat_during(store, create_marker).await;
+            file.close().await.unwrap();
+        };
+        join_all([0, 1, 2].map(increment_counters)).await;
+        let content = fixture.read_saved_content().await;
+        assert_eq!((content[0], content[4999]), (240, 240));
+    });
+}
+
+#[test]
+fn many_mounts_read_through_writable_mappings_without_changing_the_file() {
+    run_test(&[7; 9000], async |fixture| {
+        let mount = fixture.create_mount(AUSTIN);
+        let before = mount.get_client().lookup(Inode::ROOT, PATH).await.unwrap();
+        let read_mapping = async |_| {
+            let file = fixture.open_on_new_mount(READ_WRITE).await;
+            for _ in 0..5 {
+                assert_eq!(file.load_bytes(0, 9000).await.unwrap(), [7; 9000]);
+                fixture.sleep_briefly().await;
+            }
+            file.close().await.unwrap();
+        };
+        join_all((0..8).map(read_mapping)).await;
+        assert_eq!(mount.get_client().lookup(Inode::ROOT, PATH).await, Ok(before));
+    });
+}
+
+#[test]
+fn write_and_store_to_one_page_keep_each_other() {
+    for flags in [WRITE, READ_WRITE] {
+        run_test(&[0; 200], async |fixture| {
+            let mount = fixture.create_mount(AUSTIN);
+            let (mapped, writer) =
+                (fixture.open_file(&mount, READ_WRITE).await, fixture.open_file(&mount, flags).await);
+            let write = async {
+                for offset in 1..200 {
+                    writer.write_at(offset, &[1]).await.unwrap();
+                    fixture.sleep_briefly().await;
+                }
+            };
+            let mut store_count = 0_u8;
+            let store = async || {
+                mapped.drop_clean_pages();
+                mapped.store_byte(0, |count| count.wrapping_add(1)).await.unwrap();
+                store_count = store_count.wrapping_add(1);
+                mapped.start_write_back().await;
+            };
+            fixture.repeat_during(write, store).await;
+            mapped.sync().await.unwrap();
+            assert_eq!(fixture.read_saved_content().await, [&[store_count][..], &[1; 199]].concat());
+        });
+    }
+}
+
+#[test]
+fn store_reaches_another_site_with_a_later_marker() {
+    run_test(&[0], async |fixture| {
+        let (mount, remote) = (fixture.create_mount(AUSTIN), fixture.create_mount(MUNICH));
+        let file = fixture.open_file(&mount, READ_WRITE).await;
+        file.store_byte(0, |_| 1).await.unwrap();
+        mount.get_client().create_file(Inode::ROOT, b"marker", 0o644, b"").await.unwrap();
+        while remote.get_client().lookup(Inode::ROOT, b"marker").await.is_err() {}
+        assert_eq!(remote.get_client().read_file(PATH).await.unwrap(), [1][..]);
+    });
+}

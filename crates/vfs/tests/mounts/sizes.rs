@@ -1,0 +1,79 @@
+//! Appends and truncations beside other mounts and readers.
+
+use futures_util::future::join_all;
+use pandofs_vfs::fake::MAX_WRITE_BYTES;
+
+use crate::fixture::*;
+
+#[test]
+fn append_of_several_requests_stays_whole_beside_other_mounts() {
+    const RECORD_BYTES: usize = 3 * MAX_WRITE_BYTES;
+    run_test(b"", async |fixture| {
+        let append_records = async |byte| {
+            let log = fixture.open_on_new_mount(APPEND).await;
+            for _ in 0..20 {
+                log.write_at(0, &[byte; RECORD_BYTES]).await.unwrap();
+            }
+            log.close().await.unwrap();
+        };
+        join_all([1, 2, 3].map(append_records)).await;
+        let content = fixture.read_saved_content().await;
+        assert_eq!(content.len(), 60 * RECORD_BYTES);
+        assert!(content.chunks(RECORD_BYTES).all(|record| record.iter().all(|&byte| byte == record[0])));
+    });
+}
+
+#[test]
+fn reader_gets_no_zeros_beside_appends_and_truncations() {
+    for is_same_mount in [false, true] {
+        run_test(b"", async |fixture| {
+            let mount = fixture.create_mount(AUSTIN);
+            let reader = fixture.open_file(&mount, READ).await;
+            let writer =
+                fixture.open_file(&if is_same_mount { mount } else { fixture.create_mount(AUSTIN) }, APPEND).await;
+            let write = async {
+                for index in 0..200 {
+                    match index % 4 {
+                        3 => writer.set_size(100).await.unwrap(),
+                        _ => writer.write_at(0, &[1; 1500]).await.unwrap(),
+                    }
+                    if !is_same_mount {
+                        writer.sync().await.unwrap();
+                    }
+                    fixture.sleep_briefly().await;
+                }
+            };
+            let mut byte_count = 0;
+            let read = async || {
+                let bytes = reader.read_at(0, 8192).await.unwrap();
+                assert!(!bytes.contains(&0), "a read of {} bytes has zeros", bytes.len());
+                byte_count += bytes.len();
+            };
+            fixture.repeat_during(write, read).await;
+            assert!(byte_count > 0);
+        });
+    }
+}
+
+#[test]
+fn kernel_has_the_new_size_when_another_mounts_close_returns() {
+    run_test(b"first", async |fixture| {
+        let (reader, other_mount) = (fixture.open_on_new_mount(READ).await, fixture.create_mount(AUSTIN));
+        for content in [&b"a longer version"[..], b"short", b"equal"] {
+            reader.read_at(0, 100).await.unwrap();
+            fixture.rewrite_file(&other_mount, content).await;
+            assert_eq!(reader.get_cached_size(), content.len() as u64);
+            assert_eq!(reader.load_bytes(0, 100).await.unwrap(), content);
+        }
+    });
+}
+
+#[test]
+fn seek_finds_the_end_after_an_append_beyond_unsaved_bytes() {
+    run_test(b"", async |fixture| {
+        let (first, second) = (fixture.open_on_new_mount(APPEND).await, fixture.open_on_new_mount(APPEND).await);
+        first.write_at(0, b"one").await.unwrap();
+        second.write_at(0, b"two").await.unwrap();
+        assert_eq!(second.seek_end().await, Ok(6));
+    });
+}

@@ -3,6 +3,7 @@
 use std::ops::Range;
 use std::time::Duration;
 
+use pandofs_client::ThreadId;
 use pandofs_client::open_file::{Edit, File, Level};
 
 use super::Node;
@@ -132,7 +133,8 @@ impl Node {
     }
 
     pub async fn set_size(&self, file: &File, thread: u32, size: u64) -> Result<(), Error> {
-        let (mut running, _truncation) = (self.register_edit(thread, 0), self.start_activity(Activity::Truncation));
+        let mut running = self.register_edit(thread, 0);
+        file.set_thread(ThreadId(thread));
         let mut edit = self.start_edit(file, size..u64::MAX, Level::Write).await?;
         let old_size = file.get_size();
         // K9c: the kernel would zero the new last page under a running read. Dirty pages cannot be dropped now.

@@ -129,7 +129,7 @@ impl Node {
 
     /// Skips a node with a running truncation, which blocks the write-backs and can be waiting for the caller.
     pub async fn collect_mapped_stores(&self) {
-        if !self.may_have_stores() || self.get_state().pages.has_activity(Activity::Truncation) {
+        if !self.may_have_stores() || self.has_truncation() {
             return;
         }
         let collection = async {
@@ -141,6 +141,6 @@ impl Node {
                 Err(_) => self.invalidate_range(ALL_PAGES).await,
             }
         };
-        run_until(collection, self.wait_until(|state| state.pages.has_activity(Activity::Truncation))).await;
+        run_until(collection, self.wait_until(|_| self.has_truncation())).await;
     }
 }

@@ -33,6 +33,25 @@ pub struct Mount {
     pub features: KernelFeatures,
     pub table: RefCell<NodeTable>,
     pub open_nodes: RefCell<HashMap<NodeId, Weak<Node>>>,
+    /// The kernel holds back the write-backs of these nodes, which can be opened meanwhile.
+    pub truncated_nodes: RefCell<Vec<NodeId>>,
+}
+
+impl Mount {
+    pub fn find_node(&self, id: NodeId) -> Option<Rc<Node>> {
+        self.open_nodes.borrow().get(&id)?.upgrade()
+    }
+
+    /// Keep the result for the whole request, including its commit.
+    pub fn start_truncation(&self, id: NodeId) -> impl Sized + use<'_> {
+        self.truncated_nodes.borrow_mut().push(id);
+        self.find_node(id).inspect(|node| node.changed.notify_waiters());
+        DropGuard(move || {
+            let mut ids = self.truncated_nodes.borrow_mut();
+            let index = ids.iter().position(|&other| other == id).expect("the truncation has started");
+            ids.swap_remove(index);
+        })
+    }
 }
 
 pub struct Node {
@@ -151,6 +170,10 @@ impl Node {
     pub fn finish_release(&self, handle: &Handle) {
         handle.has_locked.set(false);
         self.changed.notify_waiters();
+    }
+
+    fn has_truncation(&self) -> bool {
+        self.mount.truncated_nodes.borrow().contains(&self.id)
     }
 
     fn find_file_size(&self) -> Option<u64> {

@@ -45,7 +45,7 @@ impl Node {
     fn may_lock_owner_be_stalled(&self) -> bool {
         let state = self.get_state();
         // The stores cannot be written back before the truncation ends.
-        if state.pages.has_activity(Activity::Truncation) && self.may_have_stores() {
+        if self.has_truncation() && self.may_have_stores() {
             return false;
         }
         self.mount.client.has_fill_without_grant()

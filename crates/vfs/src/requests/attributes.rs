@@ -52,6 +52,7 @@ impl Vfs {
         changes: AttributeChanges,
     ) -> Result<Attributes, Error> {
         if let Some(size) = size {
+            let _truncation = self.mount.start_truncation(node);
             let attributes = self.truncate_node(caller, node, inode, handle, size).await?;
             if changes == AttributeChanges::default() {
                 return Ok(attributes);

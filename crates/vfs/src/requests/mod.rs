@@ -37,7 +37,7 @@ impl Vfs {
     pub fn new(client: Client, kernel: Rc<dyn Kernel>) -> Self {
         let (features, table, open_nodes) = (kernel.get_features(), RefCell::default(), RefCell::default());
         Self {
-            mount: Rc::new(Mount { client, kernel, features, table, open_nodes }),
+            mount: Rc::new(Mount { client, kernel, features, table, open_nodes, truncated_nodes: RefCell::default() }),
             handles: RefCell::default(),
             handle_count: Cell::new(0),
             refused_threads: RefCell::default(),
@@ -65,6 +65,6 @@ impl Vfs {
     }
 
     fn find_node(&self, id: NodeId) -> Option<Rc<Node>> {
-        self.mount.open_nodes.borrow().get(&id)?.upgrade()
+        self.mount.find_node(id)
     }
 }

@@ -20,8 +20,6 @@ pub enum Activity {
     EditWait,
     /// A copy into the node waits for its source, and its caller holds the inode lock.
     SourceWait,
-    /// The kernel holds back all write-backs.
-    Truncation,
     /// Fills and edits wait.
     Suspension,
 }

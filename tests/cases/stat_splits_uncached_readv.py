@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
-"""One `preadv` with 1,024 buffers returns one version, although its handle bypasses the page cache and another
-thread calls `fstat`. The next `read` at the offset where the last has ended gets the current version.
+"""Each of the 1,024 buffers of a `preadv` is from a version that was current during the call, although its handle bypasses the
+page cache and another thread calls `fstat`. The next `read` at the offset where the last has ended gets the current version.
 """
 
 import os
@@ -13,13 +13,13 @@ from common import MIB, Cluster, Result, run_case
 BUFFER_COUNT = 1024
 BUFFER_BYTES = 100
 DURATION_SECONDS = 3
-# A read that takes longer may mix versions.
-READ_TIMEOUT_SECONDS = 1
 
 
-def rewrite_file(descriptor: int, deadline: float) -> None:
+def rewrite_file(descriptor: int, versions: list[bytes], deadline: float) -> None:
+    """All `versions` but the last are saved."""
     while time.monotonic() < deadline:
-        os.pwrite(descriptor, os.urandom(1) * BUFFER_COUNT * BUFFER_BYTES, 0)
+        versions.append(os.urandom(BUFFER_BYTES))
+        os.pwrite(descriptor, versions[-1] * BUFFER_COUNT, 0)
         os.fsync(descriptor)
 
 
@@ -38,18 +38,18 @@ def check_reads(work_directory: Path) -> Result:
     os.fsync(writer)
     is_current = os.read(reader, MIB).startswith(b"2")
     deadline = time.monotonic() + DURATION_SECONDS
-    read_count = mixed_count = 0
+    read_count, wrong_count, versions = 0, 0, [b"1" * BUFFER_BYTES]
     with ThreadPoolExecutor() as executor:
-        futures = [executor.submit(rewrite_file, writer, deadline), executor.submit(poll_attributes, reader, deadline)]
-        while (start_time := time.monotonic()) < deadline:
+        futures = [executor.submit(rewrite_file, writer, versions, deadline), executor.submit(poll_attributes, reader, deadline)]
+        while time.monotonic() < deadline:
+            saved_index = max(0, len(versions) - 2)
             buffers = [bytearray(BUFFER_BYTES) for _ in range(BUFFER_COUNT)]
             os.preadv(reader, buffers, 0)
-            is_timely = time.monotonic() - start_time < READ_TIMEOUT_SECONDS
             read_count += 1
-            mixed_count += is_timely and buffers.count(buffers[0]) != BUFFER_COUNT
+            wrong_count += any(buffer not in versions[saved_index:] for buffer in buffers)
         for future in futures:
             future.result()
-    return Result(is_current and mixed_count == 0, f"{is_current=}, {read_count=}, {mixed_count=}")
+    return Result(is_current and wrong_count == 0, f"{is_current=}, {read_count=}, {wrong_count=}")
 
 
 run_case(check_reads)

@@ -221,11 +221,16 @@ async fn check_invalid_mtime(writer: &Client, reader: &Client) -> Outcome {
 
 async fn check_kept_token(client: &Client, other: &Client, mount: &Path) -> Outcome {
     fs::create_dir(mount.join("d")).and_then(|()| fs::write(mount.join("d/file"), "data")).unwrap();
-    let inode = if is_control() { other } else { client }.resolve_path(b"d/file").await?;
-    fs::set_permissions(mount.join("d"), fs::Permissions::from_mode(0o700)).unwrap();
-    sleep(Duration::from_secs(5)).await;
-    let result = client.open_file(inode, OpenOptions::READ).await.map(drop);
-    Ok((result.is_err(), format!("open={result:?}")))
+    let inode = client.resolve_path(b"d/file").await?;
+    let open_file = async |client: &Client| {
+        client.open_file(inode, OpenOptions::READ).await.map(drop).map_err(|error| error.to_errno())
+    };
+    let set_mode = |path, mode| fs::set_permissions(mount.join(path), fs::Permissions::from_mode(mode)).unwrap();
+    set_mode("d", 0o700);
+    let (without_token, with_token) = (open_file(other).await, open_file(client).await);
+    set_mode("d/file", 0o600);
+    let (results, denied) = ([without_token, with_token, open_file(client).await], Err(libc::EACCES));
+    Ok((results == [denied, Ok(()), denied], format!("open={results:?}")))
 }
 
 /// Starts `call_count` calls at once, or 256 at a time in the control.

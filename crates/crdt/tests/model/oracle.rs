@@ -242,6 +242,7 @@ fn resolve_file(inode: Inode, mut changes: Vec<(Timestamp, &FileChange)>) -> Vec
         let is_ordered = has_observed(tombstone, head) || is_observed(tombstone, version);
         if !is_ordered && !is_released(head) && !links.contains_key(&link.link_id) {
             let backup = links.values().copied().next().filter(|(_, backup)| backup.parent != link.location.parent);
+            let backup = backup.filter(|_| !tombstone.observed_versions.contains(&Tombstone::FIXED_LOCATION_MARK));
             let timestamp = Timestamp { sequence: u32::MAX, ..link.timestamp };
             let location = backup.map_or(&link.location, |(_, location)| location);
             items.insert(link.link_id, Item { is_revived: true, ..create_item((timestamp, location)) });

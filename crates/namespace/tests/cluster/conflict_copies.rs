@@ -1,7 +1,7 @@
 //! The access, location and number of conflict copies.
 
 use pandofs_crdt::MAX_INHERITING_COPY_COUNT;
-use pandofs_protocol::{Call, ConflictKind, Inode, XattrMode};
+use pandofs_protocol::{Call, ConflictKind, Inode, Reply, XattrMode};
 use pandofs_transport::SiteId;
 
 use crate::large_records::add_versions;
@@ -62,17 +62,43 @@ fn copy_appears_beside_a_link_that_its_writer_can_reach() {
 }
 
 #[test]
+fn copy_keeps_its_extended_attributes_when_those_of_its_file_change() {
+    run_test(6, 4000, async |cluster, [p, q, _]| {
+        let (file, name) = (p.create_file(ROOT, "f", "").await.unwrap(), to_bytes("user.state"));
+        let set_xattr = |value| {
+            p.call(Call::SetXattr {
+                inode: file,
+                name: name.clone(),
+                value: to_bytes(value),
+                mode: XattrMode::CreateOrReplace,
+            })
+        };
+        set_xattr("old").await.unwrap();
+        merge_sites(cluster).await;
+        add_versions(cluster, file, 12).await;
+        set_xattr("new").await.unwrap();
+        merge_sites(cluster).await;
+        let entries = q.list_directory(ROOT).await.unwrap();
+        assert_eq!(entries.len(), 13);
+        for inode in entries.into_iter().map(|entry| entry.inode) {
+            let expected = Reply::Xattr(to_bytes(if inode == file { "new" } else { "old" }));
+            assert_eq!(q.call(Call::GetXattr { inode, name: name.clone() }).await, Ok(expected));
+        }
+    });
+}
+
+#[test]
 fn file_with_many_copies_and_large_attributes_can_be_removed() {
     const COPY_COUNT: usize = 200;
     run_test(3, 4000, async |cluster, [p, _, _]| {
         let inode = p.create_file(ROOT, "f", "").await.unwrap();
-        merge_sites(cluster).await;
-        add_versions(cluster, inode, COPY_COUNT).await;
         for name in ["user.first", "user.second"].map(to_bytes) {
             p.call(Call::SetXattr { inode, name, value: vec![1; 65_000].into(), mode: XattrMode::Create })
                 .await
                 .unwrap();
         }
+        merge_sites(cluster).await;
+        add_versions(cluster, inode, COPY_COUNT).await;
         p.remove(ROOT, "f", false).await.unwrap();
         assert_eq!(list_names(&p, ROOT).await.len(), COPY_COUNT);
     });

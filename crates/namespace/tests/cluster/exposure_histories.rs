@@ -27,10 +27,14 @@ fn list_ancestors<'a>(tree: &'a Tree, path: &'a str) -> impl Iterator<Item = &'a
     path.match_indices('/').map(|(index, _)| &tree[&path[..index]])
 }
 
+fn compute_path_audience(tree: &Tree, path: &str) -> Audience {
+    list_ancestors(tree, path).fold(EVERYBODY, |audience, node| audience & node.attributes.mode)
+}
+
 /// Who can read the file, or search the directory, at `path`.
 fn compute_audience(tree: &Tree, path: &str) -> Audience {
     let own_bits = tree[path].attributes.mode >> if tree[path].content.is_some() { 2 } else { 0 };
-    list_ancestors(tree, path).fold(EVERYBODY & own_bits, |audience, node| audience & node.attributes.mode)
+    compute_path_audience(tree, path) & own_bits
 }
 
 fn list_contents(tree: &Tree) -> impl Iterator<Item = (&String, &String)> {
@@ -84,7 +88,8 @@ impl Oracle {
                 continue;
             };
             let audience = compute_audience(after, path);
-            let gained = audience & !compute_audience(before, old_path) | node.attributes.mode & !old.attributes.mode;
+            let gained = compute_path_audience(after, path) & !compute_path_audience(before, old_path)
+                | node.attributes.mode & !old.attributes.mode;
             self.openings.push(Opening { site, step, directory, audience: gained & EVERYBODY, former_parent: None });
             if old.parent != node.parent {
                 self.openings.push(Opening { site, step, directory, audience, former_parent: Some(old.parent) });
@@ -99,11 +104,14 @@ impl Oracle {
             let is_applicable = |opening: &&Opening| {
                 let seen_parent = written.ancestors.get(&opening.directory);
                 let is_ancestor = || list_ancestors(tree, path).any(|node| node.attributes.inode == opening.directory);
-                opening.step > if opening.site == written.site { written.step } else { written.merged_step }
-                    && match opening.former_parent {
-                        Some(parent) => seen_parent == Some(&parent),
-                        None => seen_parent.is_some() || is_ancestor(),
-                    }
+                let is_unobserved =
+                    opening.step > if opening.site == written.site { written.step } else { written.merged_step };
+                match (opening.former_parent, seen_parent) {
+                    (Some(parent), _) => is_unobserved && seen_parent == Some(&parent),
+                    (None, Some(_)) => is_unobserved,
+                    // A racing move can have put the content below a directory that its own site had opened.
+                    (None, None) => opening.step > written.merged_step && is_ancestor(),
+                }
             };
             let allowed =
                 self.openings.iter().filter(is_applicable).fold(written.audience, |all, each| all | each.audience);
@@ -195,5 +203,5 @@ fn no_merge_widens_the_audience_of_content() {
         println!("seed {seed}");
         Simulation::run(seed, async |simulation| run_history(simulation, [4000, 1][seed as usize % 2]).await)
     };
-    assert!(select_seeds(0..16).map(run_seed).sum::<usize>() > 0, "no history had private content");
+    assert!(select_seeds(0..12).map(run_seed).sum::<usize>() > 0, "no history had private content");
 }

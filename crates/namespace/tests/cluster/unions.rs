@@ -469,16 +469,17 @@ fn member_in_use_at_one_site_is_not_purged_at_another() {
 }
 
 #[test]
-fn directories_of_root_unite_although_a_merge_precedes_one_chown() {
+fn directories_of_root_unite_only_if_both_are_given_to_the_user() {
     run_test(1, 4000, async |cluster, [p, q, _]| {
-        let changes = || AttributeChanges { uid: Some(7), ..Default::default() };
-        let older = p.make_directory_with_mode(ROOT, "d", 0o700).await.unwrap();
-        let newer = q.make_directory_with_mode(ROOT, "d", 0o700).await.unwrap();
-        p.set_attributes(older, changes()).await.unwrap();
-        cluster.pull_operations(Q, &[P]).await;
-        q.set_attributes(newer, changes()).await.unwrap();
+        for (session, name, is_given) in [(&p, "both", true), (&q, "both", true), (&p, "one", true), (&q, "one", false)]
+        {
+            let inode = session.make_directory_with_mode(ROOT, name, 0o700).await.unwrap();
+            if is_given {
+                session.set_attributes(inode, AttributeChanges { uid: Some(7), ..Default::default() }).await.unwrap();
+            }
+        }
         merge_sites(cluster).await;
-        assert_eq!(list_names(&p, ROOT).await, ["d"]);
-        assert_eq!(p.get_attributes(older).await.unwrap().uid, 7);
+        assert_eq!(list_names(&p, ROOT).await, ["both", "one", "one.conflict-q"]);
+        assert_eq!(Vec::from_iter(read_tree(&p).await.values().skip(1).map(|node| node.attributes.uid)), [7, 7, 0]);
     });
 }

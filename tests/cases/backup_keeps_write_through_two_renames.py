@@ -1,13 +1,12 @@
 #!/usr/bin/env python3
 """munich is cut off and appends a line to `job.log`. austin rotates it in two steps, to a temporary name and then into `old/`. The write
-arrives, and austin creates the new `job.log`. Then it rotates once more. Control: one rename, into `old/`, which loses the line too.
-Right outcome: munich's line is still in some file, because it has raced the first rotation."""
+arrives, and austin creates the new `job.log`. Control: one rename, into `old/`.
+Right outcome: as if the write had preceded the rename, munich's line is in the backup until austin replaces that."""
 
 from pathlib import Path
 
+from backup_races import LINE, check_backup
 from common import IS_CONTROL, Cluster, Result, run_case, run_command
-
-LINE = "line of munich\n"
 ROTATION = "mv job.log old/job.log.1" if IS_CONTROL else "mv job.log rotating.$$; mv rotating.$$ old/job.log.1"
 
 
@@ -23,9 +22,7 @@ def check_rotation(work_directory: Path) -> Result:
     cluster.run_dev("heal")
     cluster.sync_sites()
     (austin / "job.log").write_text("two\n")
-    run_command("sh", "-ec", ROTATION, cwd=austin)
-    names = [path.name for path in austin.rglob("*") if path.is_file() and LINE in path.read_text()]
-    return Result(bool(names), f"after the second rotation, munich's line is in {names}")
+    return check_backup(cluster, ["austin", "munich"], "job.log", "old/job.log.1")
 
 
 run_case(check_rotation)

@@ -1,7 +1,6 @@
 #!/usr/bin/env python3
 """A library client with squashed root looks up a file and keeps only its inode number. Root then makes the directory private.
-Control: the client learns the number from another.
-Right outcome: the client, which has no handle, cannot open the file (K28).
+Right outcome: as through an `O_PATH` descriptor, the client can open the file only for as long as the file's own mode allows it.
 
 The program is the case `kept-token` of library-cases.rs."""
 

@@ -1,13 +1,12 @@
 #!/usr/bin/env python3
-"""austin rotates `job.log` while munich appends a line. After convergence, haifa is added and creates the new `job.log`, and austin
-rotates again. Control: munich creates it, which loses the line too.
-Right outcome: munich's line is still in some file, because it has raced the first rotation."""
+"""austin rotates `job.log` while munich appends a line. After convergence, haifa is added and creates the new `job.log`.
+Control: munich creates it.
+Right outcome: as if the write had preceded the rename, munich's line is in the backup until austin replaces that."""
 
 from pathlib import Path
 
+from backup_races import LINE, check_backup
 from common import BINARY, IS_CONTROL, Cluster, Result, run_case, run_command
-
-LINE = "line of munich\n"
 
 
 def check_rotation(work_directory: Path) -> Result:
@@ -23,10 +22,7 @@ def check_rotation(work_directory: Path) -> Result:
     cluster.sync_sites()
     run_command(BINARY, "dev", "site", "add", cluster.directory, "haifa")
     ((munich if IS_CONTROL else cluster.get_mount("haifa")) / "job.log").write_text("two\n")
-    cluster.sync_sites()
-    (austin / "job.log").rename(austin / "job.log.1")
-    names = [path.name for path in austin.iterdir() if LINE in path.read_text()]
-    return Result(bool(names), f"after the second rotation, munich's line is in {names}")
+    return check_backup(cluster, ["austin", "munich", "haifa"], "job.log", "job.log.1")
 
 
 run_case(check_rotation)

@@ -222,14 +222,15 @@ async fn check_invalid_mtime(writer: &Client, reader: &Client) -> Outcome {
 async fn check_kept_token(client: &Client, other: &Client, mount: &Path) -> Outcome {
     fs::create_dir(mount.join("d")).and_then(|()| fs::write(mount.join("d/file"), "data")).unwrap();
     let inode = client.resolve_path(b"d/file").await?;
-    let open_file = async |client: &Client| {
-        client.open_file(inode, OpenOptions::READ).await.map(drop).map_err(|error| error.to_errno())
-    };
+    let open_file = async |client: &Client| client.open_file(inode, OpenOptions::READ).await.map(drop);
     let set_mode = |path, mode| fs::set_permissions(mount.join(path), fs::Permissions::from_mode(mode)).unwrap();
     set_mode("d", 0o700);
     let (without_token, with_token) = (open_file(other).await, open_file(client).await);
     set_mode("d/file", 0o600);
-    let (results, denied) = ([without_token, with_token, open_file(client).await], Err(libc::EACCES));
+    let (results, denied) = (
+        [without_token, with_token, open_file(client).await],
+        Err(pandofs_client::NamespaceError::AccessDenied.into()),
+    );
     Ok((results == [denied, Ok(()), denied], format!("open={results:?}")))
 }
 

@@ -13,8 +13,10 @@ SITES = "austin", "munich", "bengaluru"
 # By site. The files are named after the rule that they test.
 FIRST_RACES = "echo a > copy; echo a > saved", "echo m > copy", "echo b > saved"
 SECOND_RACES = (
-    "mv saved kept; chown 7:7 owner; sed -i.bak s/0/1/ backup; chmod 600 copy; mkdir .union; chmod 700 .union",
-    "rm saved; chmod 640 owner; echo m >> backup; chmod g+w copy.conflict-*; mkdir -p .union/sub",
+    "mv saved kept; chown 7:7 owner; sed -i.bak s/0/1/ backup; chmod 600 copy; mkdir .union; chmod 700 .union;"
+    "cd .moves; mv d f private; rm withdrawn; echo a > private/linked; mv log log.1; echo a > log",
+    "rm saved; chmod 640 owner; echo m >> backup; chmod g+w copy.conflict-*; mkdir -p .union/sub;"
+    "cd .moves; mv d e; mv f g; rm private/linked withdrawn; echo m >> log",
 )
 UPGRADED_RACES = (
     "chmod 660 copy; mv copy moved; chown 8 owner; mv kept .union; echo a > kept",
@@ -35,6 +37,8 @@ def run_scripts(cluster: Cluster, scripts: tuple[str, ...]) -> list[str]:
 
 def race_on_previous_release(cluster: Cluster) -> None:
     run_scripts(cluster, ("for name in saved owner backup copy; do echo 0 > $name; done",))
+    run_scripts(cluster, ("mkdir -p .moves/d; cd .moves; mkdir -m 700 private; echo 0 | tee f private/linked private/log",))
+    run_scripts(cluster, ("cd .moves; ln private/linked withdrawn; ln private/log log",))
     run_command(PREVIOUS_BINARY, "sync", "--cluster", cluster.directory)
     for scripts in FIRST_RACES, SECOND_RACES:
         run_command(PREVIOUS_BINARY, "dev", "partition", cluster.directory, *SITES)
@@ -63,7 +67,7 @@ def check_trees(work_directory: Path) -> Result:
         run_scripts(upgraded, scripts)
         upgraded.run_dev("heal")
         upgraded.sync_sites()
-        trees = run_scripts(upgraded, ("stat -c '%n %u:%g %a %h' * .union; grep . *",) * len(SITES))
+        trees = run_scripts(upgraded, ("stat -c '%n %u:%g %a %h' * .union .moves/* .moves/private/*; grep . *",) * len(SITES))
         check = run_command(BINARY, "fsck", "--cluster", upgraded.directory, check=False)
         if len(set(trees)) > 1 or check.returncode != 0:
             return Result(False, f"{trees=}; fsck: {check.stdout}")

@@ -7,7 +7,7 @@ use pandofs_protocol::limits::MAX_PAGE_ENTRIES;
 use crate::error::expect_reply;
 use crate::{Client, Error, FileKind, Inode, NamespaceError, OpenOptions, PathComponent};
 
-fn split_components(path: &[u8]) -> impl DoubleEndedIterator<Item = &[u8]> {
+fn split_components(path: &[u8]) -> impl DoubleEndedIterator<Item = &[u8]> + Clone {
     path.split(|&byte| byte == b'/').filter(|name| !name.is_empty())
 }
 
@@ -23,12 +23,23 @@ impl Client {
         Ok((self.resolve_components(names).await?, name))
     }
 
-    async fn resolve_components(&self, names: impl Iterator<Item = &[u8]>) -> Result<Inode, Error> {
-        let mut inode = Inode::ROOT;
-        for name in names {
-            inode = self.lookup_entry(inode, name).await?.inode;
+    /// Another site can rename the member of a union that the walk is in, while the rest of the path is in another member. So a
+    /// name is absent only if two consecutive walks miss it in the same directory.
+    async fn resolve_components(&self, names: impl Iterator<Item = &[u8]> + Clone) -> Result<Inode, Error> {
+        let mut last_searched = Inode::ROOT;
+        'walk: loop {
+            let mut inode = Inode::ROOT;
+            for name in names.clone() {
+                match self.lookup_entry(inode, name).await {
+                    Err(error) if error.is_not_found() && inode != last_searched => {
+                        last_searched = inode;
+                        continue 'walk;
+                    }
+                    result => inode = result?.inode,
+                }
+            }
+            return Ok(inode);
         }
-        Ok(inode)
     }
 
     /// From a child of the root down to `directory`. For a deleted directory, its last path. A name is empty

@@ -24,7 +24,7 @@ pub struct Claim {
     pub inode: Inode,
     pub link_id: LinkId,
     pub kind: FileKind,
-    /// The literal name. For a conflict copy, that of its file's first link.
+    /// The literal name. For a conflict copy, that of one link of its file.
     pub location: Location,
     /// The timestamp of the placement, or of a conflict copy's version.
     pub timestamp: Timestamp,

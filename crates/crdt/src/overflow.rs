@@ -73,6 +73,7 @@ pub enum RecordPart<'a> {
     /// precede it, this includes all versions and the next link.
     Link(LinkId),
     Versions,
+    All,
     /// What a write of this content in place of the head reads.
     Overwrite(&'a Content),
 }
@@ -91,9 +92,10 @@ impl FileRecord {
         self.overflow.unloaded_link_count > 0 || self.overflow.has_unloaded_versions
     }
 
-    /// Whether the visibility of a version depends on every placement, so that the record must always be loaded whole.
+    /// Whether the visibility or the name of a version depends on every placement, so that the record must always be loaded whole.
     pub fn needs_all_rows(&self) -> bool {
         self.versions.iter().any(|version| matches!(version.release, Release::HiddenBehind(_)))
+            || self.versions.len() > 1 && !self.list_preferred_links().is_empty()
     }
 
     pub fn get_first_link_id(&self) -> Option<LinkId> {

@@ -227,6 +227,8 @@ impl SiteChecker {
         if let Some(file) = visible_files.first() {
             self.add_access(shard, inode, &record.attributes.ownership, Some(file.location));
         }
+        let name_count: i64 = visible_files.iter().map(|file| i64::from(file.link_count)).sum();
+        self.tables.counts.entry(shard).or_default().expected.extra_name_count += (name_count - 1).max(0);
         for file in visible_files {
             if file.inode != inode {
                 let alias = (shard, RowKey::Alias(file.inode).encode().into(), encode(&inode).into());

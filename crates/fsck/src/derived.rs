@@ -45,10 +45,13 @@ pub fn check_derived_state(
         }
     }
     let visible_count = states.len() as i64 - 1;
-    let directory_counts = Counts { visible_count, tombstone_count: tables.directories.len() as i64 - visible_count };
+    let directory_counts =
+        Counts { visible_count, tombstone_count: tables.directories.len() as i64 - visible_count, ..Counts::default() };
     for shard in layout.list_shards() {
         let (stored, expected) = tables.counts.get(&shard).map(|pair| (pair.stored, pair.expected)).unwrap_or_default();
         let expected = if shard == ShardId::TOPOLOGY { directory_counts } else { expected };
+        let Counts { extra_name_count, .. } = if stored.needs_recount == Some(true) { stored } else { expected };
+        let expected = Counts { extra_name_count, needs_recount: stored.needs_recount, ..expected };
         if stored != expected {
             report!(violations, WrongDerivedState, "{shard} has {stored:?}, expected {expected:?}");
         }

@@ -23,6 +23,8 @@ use crate::rewrites::PathHash;
 
 /// Never held: `Counts` changes only by deltas, and its readers accept a value that lags.
 pub(crate) const COUNTS_LOCK: LockId = compose_lock(0, Inode::ROOT, 0);
+/// Held by the transaction that completes the `Counts` of an earlier format.
+pub(crate) const RECOUNT_LOCK: LockId = compose_lock(0, Inode::ROOT, 29);
 
 pub(crate) const MOVE_LOG_LOCK: LockId = compose_lock(6, Inode::ROOT, 0);
 

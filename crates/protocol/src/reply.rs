@@ -221,9 +221,9 @@ pub struct ConflictPage {
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Statistics {
-    /// Visible inodes other than directories and conflict copies.
+    /// Visible names of everything but directories, so each hard link and conflict copy counts.
     pub file_count: u64,
-    /// Visible directories other than the root. Each member of a union counts.
+    /// Visible directories other than the root. A union counts once.
     pub directory_count: u64,
     /// Records of deleted files and directories.
     pub tombstone_count: u64,

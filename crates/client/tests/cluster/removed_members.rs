@@ -1,8 +1,10 @@
 //! Another site deletes the member of a union that a path walk, a working directory or a descriptor holds.
 
+use std::cell::Cell;
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures_util::future::{join, join_all};
 use pandofs_client::{AccessMask, AttributeChanges, Client, Credentials, Inode, NamespaceError, Rename, XattrMode};
 use pandofs_server::NodeOptions;
 use pandofs_transport::SiteId;
@@ -152,5 +154,24 @@ fn member_stays_deleted_when_its_union_is_deleted_and_created_again() {
         client.remove_directory(Inode::ROOT, b"t").await.unwrap();
         client.create_directories(b"t/a", 0o777).await.unwrap();
         assert_eq!(client.lookup(handle, b"a").await, Err(NamespaceError::NotFound.into()));
+    });
+}
+
+#[test]
+fn path_resolves_while_another_site_renames_the_member_that_it_passes() {
+    run_union_test(4000, async |fixture, handle| {
+        let (client, is_merged) = (fixture.create_client(AUSTIN), Cell::new(false));
+        rename_path(&fixture.create_client(MUNICH), "t", "u").await;
+        let resolve_repeatedly = async || {
+            while !is_merged.get() {
+                client.resolve_path(b"t/a/own").await.unwrap();
+            }
+        };
+        let merge = async {
+            fixture.cluster.simulation.heal_network();
+            while client.resolve_path(b"u").await != Ok(handle) {}
+            is_merged.set(true);
+        };
+        join(join_all([(); 8].map(|()| resolve_repeatedly())), merge).await;
     });
 }

@@ -127,9 +127,17 @@ impl DirectoryRecord {
         context: Option<&OperationContext>,
         relocations: &mut Vec<Relocation>,
     ) {
-        if let Some((added, context)) = change.placement.as_ref().zip(context) {
-            let is_concurrent =
-                |other: &&Placement| !context.has_observed(timestamp, other.timestamp.get_operation_timestamp());
+        if let Some(added) = &change.placement {
+            let is_concurrent = |other: &&Placement| {
+                let other = other.timestamp.get_operation_timestamp();
+                match context {
+                    Some(context) => !context.has_observed(timestamp, other),
+                    // A move removes the token of each move that it has observed.
+                    None => {
+                        change.adds_token && self.tokens.contains(&other) && !change.observed_tokens.contains(&other)
+                    }
+                }
+            };
             relocations.extend(self.placements.iter().filter(is_concurrent).filter_map(|other| {
                 let (loser, winner) = if other.timestamp < added.timestamp { (other, added) } else { (added, other) };
                 Relocation::from_placements(inode, loser, winner)

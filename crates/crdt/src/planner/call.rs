@@ -89,9 +89,8 @@ pub enum Call {
         inode: Inode,
         copies: Vec<Inode>,
     },
-    /// Makes the first link of `inode`, which must be `link_id`, its last, so that new conflict copies appear beside the next.
-    /// The call has no visible effect at this site.
-    DemoteLink {
+    /// Makes new conflict copies of this site's versions of `inode` appear beside `link_id`. It has no visible effect at this site.
+    PreferLink {
         inode: Inode,
         link_id: LinkId,
     },

@@ -141,7 +141,7 @@ fn resolve_file(inode: Inode, mut changes: Vec<(Timestamp, &FileChange)>) -> Vec
     changes.sort_by_key(|(timestamp, _)| *timestamp);
     let (mut placements, mut versions, mut tombstones) = (BTreeMap::new(), BTreeMap::new(), BTreeMap::new());
     let (mut removed_placements, mut removed_versions, mut released) = (Vec::new(), Vec::new(), Vec::new());
-    let mut hidden = Vec::new();
+    let (mut hidden, mut preferred_links) = (Vec::new(), BTreeMap::new());
     let is_replacement = |each: &Tombstone| each.link.pinned_at == Some(each.removed_at);
     let is_unlink = |each: &Tombstone| !is_replacement(each) || each.link.timestamp == each.removed_at;
     let create_first_version = |content| AddedVersion { content, copy_inode: None, observed_unlinks: &[] };
@@ -179,6 +179,7 @@ fn resolve_file(inode: Inode, mut changes: Vec<(Timestamp, &FileChange)>) -> Vec
                     versions.insert(source.version.timestamp, create_first_version(&source.version.content));
                 }
             }
+            FileChange::PreferLink(link_id) => drop(preferred_links.insert(timestamp.origin, link_id)),
             FileChange::SetAttributes { .. } | FileChange::InheritAccess(_) | FileChange::Restrict(_) => {}
         }
     }
@@ -251,9 +252,10 @@ fn resolve_file(inode: Inode, mut changes: Vec<(Timestamp, &FileChange)>) -> Vec
     let mut items = Vec::from_iter(items.into_values());
     for (&timestamp, version) in versions.iter().rev() {
         if !items.is_empty() && items.iter().all(|item| item.content.as_ref() != Some(version.content)) {
+            let preferred = preferred_links.get(&timestamp.origin).and_then(|link_id| links.get(link_id));
             items.push(Item {
                 inode: version.copy_inode.expect("a first version lost"),
-                literal_location: links.values().next().unwrap().1.clone(),
+                literal_location: preferred.or(links.values().next()).unwrap().1.clone(),
                 timestamp,
                 content: Some(version.content.clone()),
                 is_revived: false,

@@ -74,7 +74,7 @@ fn a_duplicate_name_is_found() {
 #[test]
 fn a_wrong_link_count_is_found() {
     assert_violations(&[WrongLinkCount, WrongEntry, WrongDerivedState], |rows| drop(rows.remove_entry("link-2")));
-    assert_violations(&[WrongLinkCount, WrongEntry], |rows| {
+    assert_violations(&[WrongLinkCount, WrongEntry, WrongDerivedState], |rows| {
         rows.edit_row(RowKey::File(rows.find_inode("link-1")), |record: &mut FileRecord| record.links.truncate(1));
     });
     assert_violations(&[WrongLinkCount], |rows| {
@@ -145,7 +145,9 @@ fn every_missing_or_truncated_row_is_found() {
             || matches!(RowKey::decode(&key.1), Some(RowKey::Displaced { .. } | RowKey::Touched { .. }));
         assert_eq!(rows.check_rows().violation_count == 0, is_optional, "{key:?} is missing");
         if !value.is_empty() {
-            rows.rows.insert(key.clone(), value.slice(..value.len() - 1));
+            // Without its last byte, the number of its extensions, a file record is a valid one of format 3.
+            let is_record = matches!(RowKey::decode(&key.1), Some(RowKey::File(_) | RowKey::Tombstone(_)));
+            rows.rows.insert(key.clone(), value.slice(..value.len() - 1 - usize::from(is_record)));
             assert_ne!(rows.check_rows().violation_count, 0, "{key:?} is truncated");
         }
     }

@@ -1,17 +1,19 @@
 //! Keeps the conflict copies of a hard-linked file within reach of its writers.
 //!
-//! Copies appear beside the first link. Before a write, the links that the writer cannot reach are moved behind one that they can.
+//! Before a write, the site records a link that the writer can reach, unless its copies would appear beside that one anyway.
 
 use std::time::Duration;
 
 use futures_util::future::join_all;
-use pandofs_crdt::Call::DemoteLink;
-use pandofs_crdt::{FileRecord, Link, LinkId};
+use pandofs_crdt::Call::PreferLink;
+use pandofs_crdt::{FileRecord, RecordPart};
 use pandofs_protocol::{AccessMask, Call, Error, Inode};
+use pandofs_runtime::HashSet;
 use pandofs_store::StoreError;
 use pandofs_transport::ShardId;
 
-use crate::file::File;
+use crate::file::load_partial_record;
+use crate::overflow::Selection;
 use crate::permissions::User;
 use crate::rows::{RowKey, decode_stored};
 use crate::service::{Failure, NamespaceService};
@@ -28,7 +30,7 @@ impl NamespaceService {
                     .store
                     .router
                     .runtime
-                    .run_with_timeout(SEARCH_TIMEOUT, self.demote_unreachable_links(shard, user, inode));
+                    .run_with_timeout(SEARCH_TIMEOUT, self.prefer_reachable_link(shard, user, inode));
                 let _ = Box::pin(search).await;
             }
         };
@@ -60,28 +62,35 @@ impl NamespaceService {
             && user.check_handle_access(inode, attributes.ownership.get_value(), AccessMask::WRITE).is_ok()
     }
 
-    async fn demote_unreachable_links(
+    async fn prefer_reachable_link(
         &self,
         shard: ShardId,
         user: &User,
         inode: Inode,
     ) -> Result<(), Failure<StoreError>> {
-        let file = self.store.reads.read(shard, |view| File::load(inode, view)).await?.ok_or(Error::StaleInode)?;
-        let mut links = self.list_first_links(shard, &file).await?;
-        // With another id, a recent rename would no longer compete with a concurrent one. `changed_at` is the file's creation.
-        let horizon = self.state.get_stable_timestamps(shard).horizon;
-        let may_be_racing = |&Link { timestamp, link_id, .. }: &Link| {
-            timestamp.time >= horizon
-                && timestamp.time != file.record.changed_at
-                && link_id != LinkId::Derived { timestamp, inode }
-        };
-        links.truncate(links.iter().position(may_be_racing).map_or(links.len(), |index| index + 1));
+        let site = self.store.site;
+        let find_current_id = |record: &FileRecord| record.find_preferred_link(site).or(record.get_first_link_id());
         // A link that needs no owner's permissions is also within reach of the other writers.
-        for user in [&user.to_anonymous_user(), user] {
-            for (index, link) in links.iter().enumerate() {
-                if self.can_search_ancestors(user, link.location.parent, true).await? {
-                    for link in &links[..index] {
-                        self.run_internal_call(shard, &DemoteLink { inode, link_id: link.link_id }).await?;
+        let (anonymous, mut checked) = (user.to_anonymous_user(), HashSet::default());
+        // The first search reads only the current link, so that a write costs no more for many links.
+        for (is_anonymous, reads_all_links) in [(true, false), (true, true), (false, true)] {
+            let read = self.store.reads.read(shard, |view| {
+                let Some(mut record) = load_partial_record(inode, view)? else { return Ok(None) };
+                let part =
+                    find_current_id(&record).filter(|_| !reads_all_links).map_or(RecordPart::All, RecordPart::Link);
+                record.add_rows(Selection::from_part(part).read_rows(inode, &record, view)?);
+                Ok(Some(record))
+            });
+            let record = read.await?.ok_or(Error::StaleInode)?;
+            let (current_id, mut links) = (find_current_id(&record), record.list_visible_links());
+            links.sort_by_key(|link| Some(link.link_id) != current_id);
+            for link in links.iter().filter(|link| checked.insert((is_anonymous, link.location.parent))) {
+                if self
+                    .can_search_ancestors(if is_anonymous { &anonymous } else { user }, link.location.parent, true)
+                    .await?
+                {
+                    if Some(link.link_id) != current_id {
+                        self.run_internal_call(shard, &PreferLink { inode, link_id: link.link_id }).await?;
                     }
                     return Ok(());
                 }

@@ -165,8 +165,11 @@ impl PointReader<'_, '_> {
         let counts: Counts = value.map(|value| decode_stored(&value)).unwrap_or_default();
         let mut statistics = Statistics { tombstone_count: counts.tombstone_count as u64, ..Statistics::default() };
         match self.shard {
-            ShardId::TOPOLOGY => statistics.directory_count = counts.visible_count as u64,
-            _ => statistics.file_count = counts.visible_count as u64,
+            ShardId::TOPOLOGY => {
+                statistics.directory_count =
+                    (counts.visible_count as u64).saturating_sub(self.state.count_joined_members())
+            }
+            _ => statistics.file_count = (counts.visible_count + counts.extra_name_count.max(0)) as u64,
         }
         Ok(statistics)
     }

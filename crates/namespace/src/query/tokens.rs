@@ -177,22 +177,18 @@ impl NamespaceService {
         Ok((ancestors.last() == Some(&Inode::ROOT)).then_some(ancestors))
     }
 
-    /// For a deleted file, its last parent.
+    /// At most [`MAX_CHECKED_LINK_COUNT`]. For a deleted file, its last parent.
     async fn list_file_parents(&self, shard: ShardId, inode: Inode) -> QueryResult<Vec<Inode>> {
         let file = self.store.reads.read(shard, |view| File::load(inode, view)).await?.ok_or(Error::StaleInode)?;
-        let others = self.list_first_links(shard, &file).await?.into_iter().skip(1).map(|link| link.location.parent);
-        Ok([file.get_last_location().parent].into_iter().chain(others).collect())
-    }
-
-    /// At most [`MAX_CHECKED_LINK_COUNT`]. For a conflict copy, the link beside which it is.
-    pub(crate) async fn list_first_links(&self, shard: ShardId, file: &File) -> Result<Vec<Link>, StoreError> {
-        let link_count = if file.is_copy { 1 } else { MAX_CHECKED_LINK_COUNT };
         let mut links = file.record.list_visible_links();
-        if let Some(first) = links.first().filter(|_| !file.is_copy && file.record.overflow.unloaded_link_count > 0) {
-            let rows = self.scan_rows(shard, ranges::get_link_range_after(file.inode, first.link_id)).await?.rows;
-            links.extend(rows.iter().take(link_count).filter_map(|(_, value)| decode_stored::<Vec<Link>>(value).pop()));
+        let Some(first) = links.first() else { return Ok(vec![file.get_last_location().parent]) };
+        if file.is_copy {
+            links = Vec::from_iter(file.record.find_copy_link(file.get_version(), &links).cloned());
+        } else if file.record.overflow.unloaded_link_count > 0 {
+            let rows = self.scan_rows(shard, ranges::get_link_range_after(inode, first.link_id)).await?.rows;
+            let rows = rows.iter().take(MAX_CHECKED_LINK_COUNT);
+            links.extend(rows.filter_map(|(_, value)| decode_stored::<Vec<Link>>(value).pop()));
         }
-        links.truncate(link_count);
-        Ok(links)
+        Ok(links.iter().take(MAX_CHECKED_LINK_COUNT).map(|link| link.location.parent).collect())
     }
 }

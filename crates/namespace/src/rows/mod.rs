@@ -66,7 +66,7 @@ use pandofs_crdt::{
     DirectoryState, DiscardedMove, Entry, FileKind, FileRecord, Location, NameGroup, StateChange, Timestamp, Version,
 };
 use pandofs_protocol::Displacement;
-use pandofs_runtime::codec::{decode, encode};
+use pandofs_runtime::codec::{Extensions, decode, encode};
 use pandofs_runtime::probe;
 use pandofs_store::Row;
 use serde::de::DeserializeOwned;
@@ -100,15 +100,45 @@ pub struct AccessRace {
 
 /// The number of file records on a data shard, or of directory records on the topology shard. Also its own delta.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(from = "StoredCounts", into = "StoredCounts")]
 pub struct Counts {
     pub visible_count: i64,
     pub tombstone_count: i64,
+    /// The visible names beyond one for each visible file record: further hard links, and conflict copies.
+    pub extra_name_count: i64,
+    /// `Some(true)` in a value or delta of formats 1 to 3, which lack `extra_name_count`. A delta with `None` keeps the state.
+    pub needs_recount: Option<bool>,
+}
+
+#[derive(Serialize, Deserialize)]
+struct StoredCounts(i64, i64, Extensions);
+
+impl StoredCounts {
+    /// Has the last two fields of [`Counts`].
+    const NAMES_TAG: u8 = 1;
+}
+
+impl From<StoredCounts> for Counts {
+    fn from(StoredCounts(visible_count, tombstone_count, extensions): StoredCounts) -> Self {
+        let (extra_name_count, needs_recount) = extensions.get(StoredCounts::NAMES_TAG).unwrap_or((0, Some(true)));
+        Self { visible_count, tombstone_count, extra_name_count, needs_recount }
+    }
+}
+
+impl From<Counts> for StoredCounts {
+    fn from(counts: Counts) -> Self {
+        let mut extensions = Extensions::default();
+        extensions.set(Self::NAMES_TAG, &(counts.extra_name_count, counts.needs_recount));
+        Self(counts.visible_count, counts.tombstone_count, extensions)
+    }
 }
 
 impl Counts {
     pub(crate) fn add(&mut self, other: Self) {
         self.visible_count += other.visible_count;
         self.tombstone_count += other.tombstone_count;
+        self.extra_name_count += other.extra_name_count;
+        self.needs_recount = other.needs_recount.or(self.needs_recount);
     }
 
     pub(crate) fn add_records(&mut self, is_deleted: bool, record_count: i64) {
@@ -117,7 +147,7 @@ impl Counts {
 
     /// The change for `new_record_count` new directories, each of which starts as deleted, and then `changes`.
     pub(crate) fn from_state_changes(new_record_count: usize, changes: &[StateChange]) -> Self {
-        let mut counts = Self { visible_count: 0, tombstone_count: new_record_count as i64 };
+        let mut counts = Self { tombstone_count: new_record_count as i64, ..Self::default() };
         for change in changes {
             counts.add_records(change.before == DirectoryState::Deleted, -1);
             counts.add_records(change.after == DirectoryState::Deleted, 1);

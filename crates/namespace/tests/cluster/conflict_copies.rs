@@ -62,6 +62,43 @@ fn copy_appears_beside_a_link_that_its_writer_can_reach() {
 }
 
 #[test]
+fn each_copy_is_within_reach_of_its_writer_although_the_writers_share_no_link() {
+    for (unreachable_count, is_renamed) in [(1, false), (1, true), (12, false)] {
+        run_test(7, 4000, async |cluster, [p, _, r]| {
+            let private = p.make_directory_with_mode(ROOT, "private", 0o700).await.unwrap();
+            let file = p.create_file(private, "0", "").await.unwrap();
+            p.set_mode(file, 0o666).await.unwrap();
+            for index in 1..unreachable_count {
+                p.link(file, private, &index.to_string()).await.unwrap();
+            }
+            let (writers, mut homes) =
+                ([0, 1].map(|index| Session::open_as(cluster, index, 10 + u32::from(index), true)), Vec::new());
+            for (writer, name) in writers.iter().zip(["first", "second"]) {
+                homes.push(writer.make_directory_with_mode(ROOT, name, 0o700).await.unwrap());
+                merge_sites(cluster).await;
+                p.link(file, homes[homes.len() - 1], "f").await.unwrap();
+            }
+            merge_sites(cluster).await;
+            isolate_sites(&cluster.simulation);
+            if is_renamed {
+                p.rename((private, "0"), (private, "renamed")).await.unwrap();
+            }
+            for (writer, content) in writers.iter().chain([&r]).zip(["one", "two", "three"]) {
+                writer.write_file(file, content).await.unwrap();
+            }
+            merge_sites(cluster).await;
+            assert_eq!(list_names(&r, homes[0]).await, ["f", "f.conflict-p"]);
+            assert_eq!(list_names(&r, homes[1]).await, ["f", "f.conflict-q"]);
+            r.remove(homes[0], "f", false).await.unwrap();
+            r.remove(homes[1], "f", false).await.unwrap();
+            merge_sites(cluster).await;
+            assert_eq!(list_names(&p, homes[0]).await, ["f.conflict-p"]);
+            assert_eq!(list_names(&p, private).await.len(), unreachable_count);
+        });
+    }
+}
+
+#[test]
 fn copy_keeps_its_extended_attributes_when_those_of_its_file_change() {
     run_test(6, 4000, async |cluster, [p, q, _]| {
         let (file, name) = (p.create_file(ROOT, "f", "").await.unwrap(), to_bytes("user.state"));

@@ -1,6 +1,6 @@
 //! Reads a quiescent site's whole tree, and checks it.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use pandofs_protocol::{Attributes, ConflictKind, FileKind, Inode};
 use pandofs_server::SimulatedCluster;
@@ -56,7 +56,6 @@ async fn check_counts(session: &Session, tree: &Tree) {
     let files = || tree.values().filter(|node| node.content.is_some());
     files().for_each(|node| *name_counts.entry(node.attributes.inode).or_default() += 1);
     files().for_each(|node| assert_eq!(node.attributes.link_count, name_counts[&node.attributes.inode], "{node:?}"));
-    let mut copies = BTreeSet::new();
     for conflict in session.list_conflicts().await {
         let path = to_text(&conflict.path);
         // The path of an access race lacks the suffix of a file that also lost a name clash.
@@ -65,14 +64,10 @@ async fn check_counts(session: &Session, tree: &Tree) {
                 && (*other == path || conflict.kind == ConflictKind::AccessRace && other.starts_with(&path))
         };
         assert!(tree.iter().any(is_match), "{conflict:?}");
-        copies.extend((conflict.kind == ConflictKind::ConcurrentWrite).then_some(conflict.inode));
     }
     let statistics = session.get_statistics().await;
-    assert_eq!(statistics.file_count as usize, name_counts.len() - copies.len());
-    let union_count = tree.values().filter(|node| node.attributes.representative.is_some()).count();
-    let (actual_count, least_count) =
-        (statistics.directory_count as usize, tree.len() - files().count() - 1 + union_count);
-    assert!(actual_count == least_count || union_count > 0 && actual_count > least_count, "{statistics:?}");
+    assert_eq!(statistics.file_count as usize, files().count());
+    assert_eq!(statistics.directory_count as usize, tree.len() - files().count() - 1);
 }
 
 /// The tree of every site, which must be identical, as must the conflicts.

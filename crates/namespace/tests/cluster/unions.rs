@@ -165,9 +165,16 @@ fn change_of_owner_or_group_opens_no_other_member() {
             members.push((secret, given, changes));
         }
         cluster.pull_operations(R, &[P, Q]).await;
-        assert_eq!(list_conflicts(&r).await, cases.map(|(name, ..)| (ConflictKind::AccessRace, name.into())));
+        let expected = [
+            (ConflictKind::NameClash, "a.conflict-q"),
+            (ConflictKind::AccessRace, "b"),
+            (ConflictKind::AccessRace, "c"),
+        ];
+        assert_eq!(list_conflicts(&r).await, expected.map(|(kind, path)| (kind, path.into())));
+        let separate = members[0].1;
+        assert_eq!(user.list_directory(separate).await, Ok(Vec::new()));
         for &(secret, given, _) in &members {
-            for member in [secret, given] {
+            for member in [secret, given].into_iter().filter(|&member| member != separate) {
                 assert_eq!(user.list_directory(member).await, Err(Error::AccessDenied));
                 assert_eq!(user.look_up(member, "secret").await, Err(Error::AccessDenied));
                 assert_eq!(user.set_mode(member, 0o777).await, Err(Error::NotPermitted));

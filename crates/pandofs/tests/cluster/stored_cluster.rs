@@ -64,6 +64,7 @@ fn assert_archive_opens(archive: &Path) {
         let actual = describe_site(&cluster, site_index);
         actual.lines().zip(expected.lines()).for_each(|(actual, expected)| assert_eq!(actual, expected));
         assert_eq!(actual.len(), expected.len());
+        wait_for_counts(&cluster, site_index);
     }
     assert!(has_split_directory(&cluster));
 
@@ -73,6 +74,16 @@ fn assert_archive_opens(archive: &Path) {
     assert!(fs::read(mounts[0].join("data/chunked")).unwrap().ends_with(b"appended\n"));
     let sites = &cluster.query_json("fsck")["sites"];
     assert_eq!(sites[0]["tree_digest"], sites[1]["tree_digest"]);
+}
+
+/// Earlier releases have counted neither hard links nor conflict copies, so the leaders first recount them.
+fn wait_for_counts(cluster: &TestCluster, site_index: usize) {
+    let script = "find ! -type d -printf . | wc -c; find -mindepth 1 -type d -printf . | wc -c";
+    let expected = run_script(&cluster.list_mounts()[site_index], script);
+    wait_until("the counts of `status` equal those of `find`", || {
+        let site = &cluster.query_json("status")["sites"][site_index];
+        expected.lines().eq([site["file_count"].to_string(), site["directory_count"].to_string()])
+    });
 }
 
 fn has_split_directory(cluster: &TestCluster) -> bool {

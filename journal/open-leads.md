@@ -6,7 +6,6 @@ Model testers noted these from reading the code, or saw them once. Each still ha
 |---|---|
 | Queries | `PeerRequest::IsInactive` reads mirrored state without waiting for prepared transactions, as listings did |
 | Lag | Rewritten files of 1.1 MB lagged up to 173 s beside a writer of small files that filled the link. A nearly full site had not caught up 50 s after rewrites of 6 MiB ended |
-| Merges | In 8 random trees an overwritten version remained |
 | Mounts | A shared `flock` and a read take 1 to 2 s beside an appender, while another mount keeps truncating. Truncations by path hung once in about 20 random runs, before two of their deadlocks were fixed |
 | Locks | An evicted holder's `ftruncate` that races its own unlock succeeds under the next holder's lock, if that has not saved yet. A new `open` on a mount that was paused for 17 s sometimes gives `EIO` |
 | Moves | A learner that is silent for one round may let over four moves run. A move whose only target fills up may restart without end |

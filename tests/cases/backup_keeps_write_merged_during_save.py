@@ -2,7 +2,6 @@
 """austin renames `top.v` to `top.v~` while munich appends a line. The line arrives, and austin creates the new `top.v`.
 Right outcome: as if the write had preceded the rename, munich's line is in the backup until austin replaces that."""
 
-import time
 from pathlib import Path
 
 from backup_races import LINE, check_backup

@@ -7,6 +7,7 @@ from pathlib import Path
 
 from backup_races import LINE, check_backup
 from common import IS_CONTROL, Cluster, Result, run_case, run_command
+
 ROTATION = "mv job.log old/job.log.1" if IS_CONTROL else "mv job.log rotating.$$; mv rotating.$$ old/job.log.1"
 
 

@@ -13,10 +13,10 @@ SITES = "austin", "munich", "bengaluru"
 # By site. The files are named after the rule that they test.
 FIRST_RACES = "echo a > copy; echo a > saved", "echo m > copy", "echo b > saved"
 SECOND_RACES = (
-    "mv saved kept; chown 7:7 owner; sed -i.bak s/0/1/ backup; chmod 600 copy; mkdir .union; chmod 700 .union;"
-    "cd .moves; mv d f private; rm withdrawn; echo a > private/linked; mv log log.1; echo a > log",
-    "rm saved; chmod 640 owner; echo m >> backup; chmod g+w copy.conflict-*; mkdir -p .union/sub;"
-    "cd .moves; mv d e; mv f g; rm private/linked withdrawn; echo m >> log",
+    """mv saved kept; chown 7:7 owner; sed -i.bak s/0/1/ backup; chmod 600 copy; mkdir .union; chmod 700 .union
+    cd .moves; mv d f private; rm withdrawn; echo a > private/linked; mv log log.1; echo a > log""",
+    """rm saved; chmod 640 owner; echo m >> backup; chmod g+w copy.conflict-*; mkdir -p .union/sub
+    cd .moves; mv d e; mv f g; rm private/linked withdrawn; echo m >> log""",
 )
 UPGRADED_RACES = (
     "chmod 660 copy; mv copy moved; chown 8 owner; mv kept .union; echo a > kept",

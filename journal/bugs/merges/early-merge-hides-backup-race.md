@@ -1,4 +1,4 @@
-# A write that is merged in the middle of a save ends only in the backup (open)
+# A write that is merged in the middle of a save ends only in the backup
 
 **Found by** model testers. One site renamed `f` to `f~`, and created `f` 0.8 s later. A racing write of another site arrived in between.
 No conflict was listed, and the next save replaced the backup. The same happens whenever another site than that of the rename creates the new `f`.
@@ -23,4 +23,6 @@ conflict. To survive the next save, the write needs a further name. If the merge
 has an effect beyond POSIX, as in the attempt. This does not apply if a third site creates the file before it has the write. A fix for that needs a
 replacement for each rename, not one for each site.
 
-**Tests.** `early_merge_hides_backup_race`, `third_site_ends_backup_save`, `second_rename_hides_backup_race` and `added_site_misses_backup_race` are expected to fail.
+**Closed by definition.** The result is that of the write followed by the rename, as on ext4.
+
+**Tests.** The four cases `backup_keeps_write_*` assert that result at every site.

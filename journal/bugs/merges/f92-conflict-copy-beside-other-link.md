@@ -10,6 +10,12 @@ no owner's permissions is preferred, and a recently renamed link keeps its id, w
 
 **Cost.** Such a commit first asks the topology leader for ancestors, and reads their headers, for at most 300 ms.
 
-**What remains.** Only the first eight links are searched, and none behind a rename that some site lacks. If no link is within reach of both writers, one of them cannot reach the copy.
+**Second fix.** Reordering served only one writer, searched only eight links, and none behind a recent rename. Each site now records its own
+preferred link in the record, and the copies of its versions appear beside that. No link changes its id. A record with a preference and
+several versions keeps all its links in one row, because the names of its copies depend on them.
 
-**Tests.** `conflict_copy_beside_other_link`, `copy_skips_common_link`, `write_splits_renamed_link` and `copy_appears_beside_a_link_that_its_writer_can_reach`.
+**What remains.** If the search takes over 300 ms, the copy appears beside the site's previous choice. Two writers of one site who share no
+link get the link of the later one.
+
+**Tests.** `conflict_copy_beside_other_link`, `copy_skips_common_link`, `write_splits_renamed_link`,
+`each_copy_is_within_reach_of_its_writer_although_the_writers_share_no_link` and `copy_appears_beside_a_link_that_its_writer_can_reach`.

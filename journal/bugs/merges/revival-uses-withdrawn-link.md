@@ -8,5 +8,6 @@ Found by a model tester.
 - **Fix for a save through a handle.** The merge that deletes a file stores the last name that it had at this site in the `RemoteUnlink` row. The revival uses that name, and the lease keeps its parent.
 - **Cost.** Such a write has one more operation, and its version stores one link. A build that lacks the operation stops merging at it until it is upgraded, and cannot decode such a version.
 - **Not changed.** If the newest unlink is a rename over one of several links, the file returns at that name, as before.
-- **Test.** `revival_uses_withdrawn_link`, the scenario "a file is not revived under a link that its writer has removed", and the model's oracle.
+- **Replaced.** Writes no longer emit `RecordLiveLinks`. The merge [restricts the file](../../private-directories.md) instead.
+- **Test.** `revival_uses_withdrawn_link`.
 - **Test for a save through a handle.** `revival_uses_link_removed_by_third_site` and `a_file_does_not_return_under_a_link_that_its_site_has_removed`.

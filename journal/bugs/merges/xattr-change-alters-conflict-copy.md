@@ -7,6 +7,6 @@ Found by a model tester.
   mode. A copy that any call has changed keeps its attributes.
 - **Cause.** Until it is pinned, a copy is a version in its file's record and shows that record's `Attributes`.
   `Call::SetFileAttributes` updates them without pinning the copies.
-- **Open.** No fix has been tried. A call that changes extended attributes could first pin the copies that its site shows, as an
+- **Fix.** A call that changes extended attributes first pins the copies that its site shows, as an
   unlink does. A copy that is only pinned still follows the file's access.
 - **Test.** `tests/cases/xattr_change_alters_conflict_copy.py`.

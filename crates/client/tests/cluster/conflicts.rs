@@ -45,11 +45,14 @@ fn a_user_sees_the_conflicts_of_a_subtree_that_they_may_list() {
         }
         sites.merge_sites().await;
 
-        assert_eq!(sites.list_conflicts().await.len(), 4);
+        assert_eq!(sites.list_conflicts().await.len(), 5);
         let public_clash = "NameClash public/f.conflict-p p public/f";
         assert_eq!(describe_conflicts(root, public).await, [public_clash]);
         let user = root.with_credentials(Credentials::new(5, 5, Vec::new()));
-        assert_eq!(describe_conflicts(&user, Inode::ROOT).await, [public_clash, "RenameLost y p -"]);
+        assert_eq!(
+            describe_conflicts(&user, Inode::ROOT).await,
+            [public_clash, "RenameLost y p -", "AccessRace y q -"]
+        );
         assert_eq!(describe_conflicts(&user, private).await, [""; 0]);
         let member = root.with_credentials(Credentials::new(5, 5, vec![7]));
         let expected = ["NameClash private/open/f.conflict-p p private/open/f", "RenameLost y p private/secret"];

@@ -25,7 +25,8 @@ Kinds:
   revived           One site deleted this while another wrote to it or inside it
   move_undone       A move of this directory would have formed a cycle, and had no effect
   rename_lost       Two sites moved or renamed this, and the older call had no effect
-  access_race       Two sites changed the owner, group or mode of this, and it has only the permissions that both allow
+  access_race       Two sites changed the owner, group or mode of this, and it has only the permissions that both allow.
+                    Or a race took it out of a private directory, and the merge has restricted it
 
 Examples:
   pandofs conflicts list /mnt/pandofs/project --user asha
@@ -164,8 +165,8 @@ fn describe_conflict(conflict: &Conflict) -> String {
             format!("Rename lost: {site} moved this {noun} to {intended}, but another site moved it here later.")
         }
         ConflictKind::AccessRace => format!(
-            "Access race: {site} and another site changed the owner, group or mode of this {noun}. It has the newer \
-             owner and group, and the permissions that both allow."
+            "Access race: {site} and another site changed the owner, group or mode of this {noun}, or their race took it \
+             out of a private directory. It has only the permissions that both allow. Run chmod to change them."
         ),
     }
 }

@@ -1,0 +1,12 @@
+# An overwritten version remained
+
+A model tester saw it in 8 random trees, and recorded no seed.
+
+- **Reproduction.** The model's histories now record each content that a write has replaced. In 500 of them, 17 such versions were visible at
+  the end. All 17 were conflict copies that a call had pinned concurrently with the write, and users had renamed or linked 11 of them.
+- **Cause.** One site shows a version as a conflict copy, and deletes or renames its file, or uses the copy. That makes the copy a file of
+  its own. Another site has not seen the conflict, and overwrites the version in the original record.
+- **No change.** `rm f` beside `f.conflict-p` is how a user keeps the copy, and nothing tells that from an `rm` that overlooks it. Removing the copy
+  would take a background unlink of a file that no user has deleted, and if the writer deletes `f` too, of the only one that was kept. This
+  was not built. The extra file loses nothing, like a rename that wins against a delete. `docs/semantics.md` now states the rule.
+- **Tests.** The model's histories fail if an overwritten version is visible without such a pin. Two scenarios show both outcomes.

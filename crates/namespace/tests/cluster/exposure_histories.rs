@@ -3,7 +3,7 @@
 //! The oracle uses only the paths and modes that each site shows. One user owns everything, so an *audience* has two bits:
 //! the other members of the group, and all remaining users.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use pandofs_fsck::check_cluster;
@@ -42,6 +42,7 @@ fn list_contents(tree: &Tree) -> impl Iterator<Item = (&String, &String)> {
 }
 
 struct WrittenContent {
+    file: Inode,
     site: usize,
     step: usize,
     /// The writer's site had merged all calls before this step.
@@ -66,6 +67,8 @@ struct Opening {
 struct Oracle {
     contents: BTreeMap<String, WrittenContent>,
     openings: Vec<Opening>,
+    /// Each inode, with each directory that a site has shown above it.
+    shown_ancestors: BTreeSet<(Inode, Inode)>,
     merged_steps: [usize; SITE_COUNT],
     /// The checks of content from which some user had to be excluded.
     private_check_count: usize,
@@ -75,7 +78,9 @@ impl Oracle {
     fn record_call(&mut self, site: usize, step: usize, before: &Tree, after: &Tree) {
         for (path, content) in list_contents(after) {
             let (merged_step, ancestors) = (self.merged_steps[site], BTreeMap::new());
-            let new_content = WrittenContent { site, step, merged_step, audience: 0, ancestors };
+            let file = after[path].attributes.inode;
+            self.shown_ancestors.extend(list_ancestors(after, path).map(|node| (file, node.attributes.inode)));
+            let new_content = WrittenContent { file, site, step, merged_step, audience: 0, ancestors };
             let written = self.contents.entry(content.clone()).or_insert(new_content);
             written.audience |= compute_audience(after, path);
             if written.step == step {
@@ -103,7 +108,10 @@ impl Oracle {
             let written = &self.contents[content];
             let is_applicable = |opening: &&Opening| {
                 let seen_parent = written.ancestors.get(&opening.directory);
-                let is_ancestor = || list_ancestors(tree, path).any(|node| node.attributes.inode == opening.directory);
+                let is_ancestor = || {
+                    self.shown_ancestors.contains(&(written.file, opening.directory))
+                        || list_ancestors(tree, path).any(|node| node.attributes.inode == opening.directory)
+                };
                 let is_unobserved =
                     opening.step > if opening.site == written.site { written.step } else { written.merged_step };
                 match (opening.former_parent, seen_parent) {

@@ -145,8 +145,9 @@ fn every_missing_or_truncated_row_is_found() {
             || matches!(RowKey::decode(&key.1), Some(RowKey::Displaced { .. } | RowKey::Touched { .. }));
         assert_eq!(rows.check_rows().violation_count == 0, is_optional, "{key:?} is missing");
         if !value.is_empty() {
-            // Without its last byte, the number of its extensions, a file record is a valid one of format 3.
-            let is_record = matches!(RowKey::decode(&key.1), Some(RowKey::File(_) | RowKey::Tombstone(_)));
+            // Without its last byte, the number of its extensions, such a row is a valid one of format 3.
+            let is_record =
+                matches!(RowKey::decode(&key.1), Some(RowKey::File(_) | RowKey::Tombstone(_) | RowKey::Header(_)));
             rows.rows.insert(key.clone(), value.slice(..value.len() - 1 - usize::from(is_record)));
             assert_ne!(rows.check_rows().violation_count, 0, "{key:?} is truncated");
         }

@@ -103,6 +103,8 @@ pub(crate) struct Connection {
     pub tokens: TokenTable,
     pub holder: Cell<HolderId>,
     pub file_clock: Arc<FileClock>,
+    /// Set by the first open of a [`crate::open_file::File`]. The edits of a [`crate::File`] have the times of the host.
+    pub uses_file_clock: Cell<bool>,
     receipts: ReceiptTable,
     slots: Rc<SlotPool>,
     permits: CallPermits,
@@ -124,6 +126,7 @@ impl Connection {
             tokens: TokenTable::default(),
             receipts: ReceiptTable::default(),
             slots: SlotPool::new(client_id),
+            uses_file_clock: Cell::new(false),
             holder: Cell::new(HolderId(client_id)),
             file_clock: Arc::new(FileClock::new(runtime.get_wall_time(), runtime.get_monotonic_time())),
             permits: CallPermits::new(MAX_CONCURRENT_CALLS),
@@ -269,6 +272,7 @@ impl Connection {
     async fn deliver_call(&self, call: &mut PendingCall) -> Result<Reply, Error> {
         let mut shard = self.select_shard(call);
         call.request.holder = Some(self.holder.get());
+        call.request.min_file_time = self.uses_file_clock.get().then(|| self.file_clock.get_highest_time());
         tracing::trace!(call = ?call.request.call, "sending a call");
         let Some((_permit, start)) = self.permits.acquire_permit(self.get_runtime()).await else {
             return Err(call.create_timeout_error(shard));
@@ -356,6 +360,13 @@ impl Connection {
 
     /// Takes the receipt, the claim and the tokens out of `response`.
     fn unwrap_response(&self, call: &mut PendingCall, response: Response) -> Response {
+        let response = match response {
+            Response::WithTime(inner, node_time) => {
+                self.file_clock.observe_node_time(node_time, self.get_runtime().get_monotonic_time());
+                *inner
+            }
+            response => response,
+        };
         let (mut response, receipt) = match response {
             Response::WithReceipt(inner, receipt) => (*inner, Some(receipt)),
             response => (response, None),

@@ -10,7 +10,7 @@ use pandofs_protocol::{Call, FileReference, Location, OpenFile, PurgedFile};
 
 use super::OpenFiles;
 use super::buffer::Buffer;
-use super::state::Linkage;
+use super::state::{AccessEvent, Linkage};
 use crate::error::expect_reply;
 use crate::{Attributes, Client, Error, Inode};
 
@@ -103,6 +103,7 @@ impl Buffer {
         let mut state = self.lock_state();
         state.observe_attributes(current);
         state.set_linkage(Linkage::Linked);
+        state.access.handle_event(AccessEvent::DelegationDoubted, self.get_time());
         drop(state);
         if is_listed {
             self.get_table().insert_buffer(self);

@@ -319,12 +319,11 @@ impl Buffer {
             state.get_last_batch()?.last_truncation.filter(|_| state.get_base().size > 0 && state.is_savable())?
         };
         let (timeouts, is_same_process) = (self.client.get_timeouts(), self.get_table().is_same_process.get());
-        let is_being_written = self
-            .has_activity(|activity| matches!(activity, Activity::Edit | Activity::Waiter(Level::Write | Level::Map)));
+        let is_being_written = self.has_activity(|activity| matches!(activity, Activity::Edit | Activity::EditStart));
         let timeout = match (thread, is_same_process) {
             _ if self.has_activity(|activity| activity == Activity::Close) => return None,
+            _ if is_being_written => return Some(timeouts.first_write),
             (None, _) | (Some(ThreadId::UNKNOWN), Some(_)) => timeouts.first_write,
-            _ if is_being_written => timeouts.first_write,
             (Some(thread), _) if thread == writer => return None,
             (Some(thread), Some(is_same_process)) if !is_same_process(thread, writer) => {
                 timeouts.first_write_of_other_process

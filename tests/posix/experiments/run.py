@@ -23,11 +23,13 @@ def run_experiment(directory, name):
         except Exception as error:  # noqa: BLE001
             is_passed, summary = False, "".join(traceback.format_exception_only(error))
         print("PASS" if is_passed else "FAIL", f"{name}: {summary}", flush=True)
+        for path in [] if is_passed else sorted(directory.glob(f"logs/{name}-*.log")):
+            print(*path.read_text().splitlines()[-5:], sep="\n", flush=True)
     return is_passed
 
 
 def run_experiments(directory, pattern=""):
-    for module in "sizes", "pages":
+    for module in "sizes", "pages", "lifetime":
         importlib.import_module(module)
     results = [run_experiment(Path(directory), name) for name in EXPERIMENTS if re.search(pattern, name)]
     return bool(results) and all(results)

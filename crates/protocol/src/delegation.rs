@@ -266,6 +266,8 @@ pub enum FileReport {
     Unwatch { buffer: BufferId },
     /// Removes the [`Acquire`] or [`LockWait`](crate::LockWait) with this ticket from its queue.
     Cancel { inode: Inode, ticket: u64 },
+    /// Starts a watch while a change of the file waits for the client's lease. That change then also waits for a refresh.
+    WatchChange { inode: Inode, buffer: BufferId },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -140,7 +140,7 @@ impl Buffer {
     }
 
     /// Saves the edits that this client has made to the same branch through other buffers.
-    async fn commit_sibling_edits(self: &Rc<Self>, client: &Client) -> Result<(), Error> {
+    pub async fn commit_sibling_edits(self: &Rc<Self>, client: &Client) -> Result<(), Error> {
         self.locate_siblings(client, Self::is_savable).await?;
         for sibling in self.get_table().list_buffers(self.get_inode()) {
             if sibling.id != self.id && sibling.is_savable() && !self.lock_state().is_diverged() {

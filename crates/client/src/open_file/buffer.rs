@@ -64,6 +64,8 @@ pub(super) enum Activity {
     /// A call that needs this level, until it has used it.
     Waiter(Level),
     Fill(Level),
+    /// A call that waits for an [`Edit`](super::Edit).
+    EditStart,
     Edit,
     /// An edit waits for chunks of another site.
     DataWait,

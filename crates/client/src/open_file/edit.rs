@@ -76,6 +76,8 @@ impl File {
         if self.check_replacement(&replaced) == EditVerdict::Refuse {
             return Err(Error::OutdatedHandle);
         }
+        let _activity = buffer.start_activity(Activity::EditStart);
+        buffer.commit_sibling_edits(&caller.client).await?;
         self.wait_for_space(&caller).await.inspect_err(|&error| self.record_reported_error(error))?;
         let mut fetched_base = None;
         loop {

@@ -6,11 +6,11 @@
 use std::cell::{Cell, RefCell};
 use std::rc::Rc;
 
-use pandofs_protocol::{Call, FileReference, Location, OpenFile, PurgedFile};
+use pandofs_protocol::{Call, FileLocation, FileReference, Location, OpenFile, PurgedFile, Reply};
 
 use super::OpenFiles;
 use super::buffer::Buffer;
-use super::state::Linkage;
+use super::state::{AccessEvent, Linkage};
 use crate::error::expect_reply;
 use crate::{Attributes, Client, Error, Inode};
 
@@ -103,6 +103,7 @@ impl Buffer {
         let mut state = self.lock_state();
         state.observe_attributes(current);
         state.set_linkage(Linkage::Linked);
+        state.access.handle_event(AccessEvent::DelegationDoubted, self.get_time());
         drop(state);
         if is_listed {
             self.get_table().insert_buffer(self);
@@ -173,5 +174,16 @@ impl Client {
             }
         }
         Ok(())
+    }
+
+    pub(crate) async fn find_copy_owner(&self, inode: Inode) -> Result<Option<Inode>, Error> {
+        match self.send_call(Call::LocateCopyOwner { inode }).await? {
+            Reply::Done => Ok(None),
+            reply => expect_reply!(reply, Location).map(|owner| Some(owner.inode)),
+        }
+    }
+
+    pub(crate) async fn locate_file(&self, inode: Inode) -> Result<FileLocation, Error> {
+        expect_reply!(self.send_call(Call::LocateFile { inode, opened_at: u64::MAX, base: None }).await?, Location)
     }
 }

@@ -13,10 +13,10 @@ use pandofs_protocol::{Call, FileReference, LockHolder, LockOutcome, LockRegistr
 
 use super::Barrier;
 use super::buffer::{Activity, Buffer};
+use super::lock_set::LockSet;
 use super::lock_table::LockGroup;
 use crate::connection::PendingCall;
 use crate::error::expect_reply;
-use crate::lock_set::LockSet;
 use crate::{Client, Error, FileLock, Inode, NamespaceError};
 
 /// A change continues through an outage of this length.
@@ -26,18 +26,27 @@ const CHANGE_TIMEOUT: Duration = Duration::from_secs(600);
 impl Buffer {
     /// Whether locks exist only under the delegation of this buffer.
     pub fn has_granted_locks(&self) -> bool {
-        self.lock_state().access.may_grant_locks() && self.get_locks().has_unregistered_locks()
+        self.lock_state().access.may_grant_locks() && self.get_locks().has_unstored_locks()
     }
 
     /// The locks that the return of the delegation must store.
     pub fn describe_granted_locks(&self) -> Option<(LockHolder, Vec<FileLock>)> {
-        self.has_granted_locks()
-            .then(|| (LockHolder(self.client.get_runtime().generate_random()), self.get_locks().get_held_locks().0))
+        let holder = self.get_locks().get_registration().map(|registration| registration.holder);
+        self.has_granted_locks().then(|| {
+            (
+                holder.unwrap_or_else(|| LockHolder(self.client.get_runtime().generate_random())),
+                self.get_locks().get_held_locks().0,
+            )
+        })
     }
 
-    /// The leader has stored the first locks of `holder`.
+    /// The leader has stored the held locks as those of `holder`.
     pub fn register_locks(&self, inode: Inode, holder: LockHolder) {
         let (group, registration) = (self.get_locks(), LockRegistration { inode, holder });
+        group.has_local_changes.set(false);
+        if group.get_registration().is_some() {
+            return;
+        }
         group.set_registration(Some(registration));
         self.client.get_runtime().spawn(self.client.clone().renew_locks(Rc::downgrade(&group), registration));
     }
@@ -48,7 +57,7 @@ impl Buffer {
     pub async fn commit_or_fence(self: &Rc<Self>, client: &Client) -> Result<(), Error> {
         let group = self.get_locks();
         let commit = async || {
-            let collects_stores = !group.has_unregistered_locks();
+            let collects_stores = !group.has_unstored_locks();
             for buffer in group.list_buffers() {
                 buffer.save_edits(client, collects_stores).await?;
             }
@@ -56,7 +65,7 @@ impl Buffer {
                 .wait_for_barrier(Barrier::for_change(Some(client.credentials.uid)).with_stores(collects_stores))
                 .await
         };
-        let had_edits = self.is_savable();
+        let had_edits = self.lock_state().is_dirty();
         self.repeat_through_outage(commit).await.inspect_err(|_| group.fence_buffers())?;
         if had_edits { self.check_not_fenced() } else { Ok(()) }
     }
@@ -97,6 +106,9 @@ impl Buffer {
         if locks.0.len() > MAX_LOCKS_PER_HOLDER {
             return Err(NamespaceError::TooManyLocks.into());
         }
+        // A registration ends with its last lock, so that it need not be renewed.
+        let is_local = is_local && !(locks.0.is_empty() && group.get_registration().is_some());
+        group.has_local_changes.set(is_local);
         if !is_local && locks != group.get_held_locks() {
             match self.send_locks(client, locks.0.clone()).await? {
                 LockOutcome::Conflict(lock) if lock.is_delegation() => return Ok(false),
@@ -115,7 +127,7 @@ impl Buffer {
         let mut trusts_clock = self.client.shared.connection.cache.get().is_some();
         loop {
             let holder = group.list_buffers().into_iter().find(|buffer| buffer.lock_state().access.may_grant_locks());
-            let Some(holder) = holder.filter(|_| group.get_registration().is_none()) else { return Ok(false) };
+            let Some(holder) = holder else { return Ok(false) };
             let is_busy = || {
                 holder.lock_state().access.is_returning()
                     || holder.has_activity(|activity| activity == Activity::Suspension)

@@ -8,8 +8,8 @@ use pandofs_protocol::LockRegistration;
 use tokio::sync::{Mutex, Notify};
 
 use super::buffer::Buffer;
+use super::lock_set::LockSet;
 use super::state::HandleId;
-use crate::lock_set::LockSet;
 use crate::{FileLock, Inode, LockOwner, LockRange, NamespaceError};
 
 /// Shared by the buffers of one inode, because the locks of an owner do not depend on the version that its handle reads.
@@ -20,7 +20,9 @@ pub(super) struct LockGroup {
     /// The ranges of `held`, by the handle that locked each last. The kernel reuses the owner of a closed handle before it
     /// releases that handle.
     handle_locks: RefCell<BTreeMap<HandleId, LockSet>>,
-    /// Set while the leader stores `held`. Locks without a registration are granted under a delegation.
+    /// Whether `held` has changed under a delegation, and so can differ from the set that the leader stores.
+    pub has_local_changes: Cell<bool>,
+    /// Set while the leader stores locks of this client.
     registration: Cell<Option<LockRegistration>>,
     /// The files to which the buffers have moved during `registration`, oldest first.
     successors: RefCell<Vec<Inode>>,
@@ -58,9 +60,9 @@ impl LockGroup {
         self.successors.take();
     }
 
-    /// Whether there are locks that the leader does not store.
-    pub fn has_unregistered_locks(&self) -> bool {
-        self.registration.get().is_none() && !self.held.borrow().0.is_empty()
+    /// Whether the leader must be sent the held locks before the delegation ends.
+    pub fn has_unstored_locks(&self) -> bool {
+        self.has_local_changes.get() && !self.held.borrow().0.is_empty()
     }
 
     /// Whether it has no lock, and no change is running.

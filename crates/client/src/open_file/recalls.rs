@@ -5,7 +5,8 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use futures_util::FutureExt;
-use futures_util::future::join_all;
+use futures_util::future::{join, join_all};
+use pandofs_protocol::timing::WRITE_LEASE;
 use pandofs_protocol::{AccessLevel, Disposition, Epoch, FileReport, Recall, RecallKind, Sequence};
 use pandofs_runtime::LocalBoxFuture;
 
@@ -32,8 +33,17 @@ impl Client {
                 table.opening_ids.borrow_mut().entry(id).and_modify(|sequence| *sequence = recall.sequence);
                 report_served();
             }
-            while table.opening_ids.borrow().contains_key(&id) {
-                table.open_finished.notified().await;
+            let wait_for_open = async {
+                while table.opening_ids.borrow().contains_key(&id) {
+                    table.open_finished.notified().await;
+                }
+            };
+            // The program may not be polling the open. Its handle then finds that it was evicted.
+            match recall.kind {
+                RecallKind::Return(_) => {
+                    client.get_runtime().run_with_timeout(WRITE_LEASE, wait_for_open).await.unwrap_or_default()
+                }
+                _ => wait_for_open.await,
             }
             match (table.get_buffer(id), recall.kind) {
                 (Some(buffer), _) => buffer.serve_recall(recall).await,
@@ -53,15 +63,17 @@ impl OpenFiles {
         self.list_buffers_of_key(key).iter().for_each(|buffer| *buffer.shared.lease_end.lock() = Duration::ZERO);
     }
 
-    /// The lease on `key` is recalled. It also covers the pages of a buffer that the leader does not watch yet.
+    /// The lease on `key` is recalled. It stands for the watch of a buffer that the leader does not watch yet.
     pub fn serve_lease_recall(&self, key: LeaseKey) -> Option<LocalBoxFuture<'static, ()>> {
         let mut buffers = self.list_buffers_of_key(key);
         buffers.iter().for_each(|buffer| buffer.expire_attributes());
-        buffers.retain(|buffer| buffer.watch_session.get().is_none() && buffer.get_level() == Level::Read);
-        let start_drop = |buffer: Rc<Buffer>| {
-            buffer.client.clone().run_detached(async move { buffer.end_read_level(Sequence::default()).await })
+        buffers.retain(|buffer| buffer.watch_session.get().is_none() && buffer.get_epoch().is_none());
+        let start_watch = |buffer: Rc<Buffer>| {
+            buffer.client.clone().run_detached(async move {
+                join(buffer.end_read_level(Sequence::default()), buffer.watch_change()).await
+            })
         };
-        (!buffers.is_empty()).then(|| join_all(buffers.into_iter().map(start_drop)).map(drop).boxed_local())
+        (!buffers.is_empty()).then(|| join_all(buffers.into_iter().map(start_watch)).map(drop).boxed_local())
     }
 }
 

@@ -58,6 +58,16 @@ impl Buffer {
         self.client.get_session(self.client.get_home_shard(self.get_inode()))
     }
 
+    /// Makes the change that has recalled the lease of an unwatched buffer wait for its refresh.
+    pub async fn watch_change(&self) {
+        if self.has_cache() {
+            let (session, report) =
+                (self.get_session(), FileReport::WatchChange { inode: self.get_inode(), buffer: self.id });
+            session.start_watch(&self.client, self.id);
+            session.call_leader(&self.client, vec![report], None).await;
+        }
+    }
+
     /// Has the leader watch the buffer soon, unless it does so already or the buffer has no page cache.
     pub fn ensure_watch(&self) {
         let session = self.get_session();
@@ -136,23 +146,17 @@ impl Session {
         self.send_reports(&client).await;
     }
 
-    /// Returns `None` if no leader has replied.
-    async fn send_poll(self: &Rc<Self>, client: &Client, received: Option<Sequence>) -> Option<FileRecalls> {
+    async fn call_leader(
+        &self,
+        client: &Client,
+        reports: Vec<FileReport>,
+        received: Option<Sequence>,
+    ) -> Option<FileRecalls> {
         let (table, shard) = (&client.shared.open_files, self.shard);
-        let report_count = self.reports.borrow().len().min(MAX_REPORT_COUNT);
-        let reports = Vec::from_iter(self.reports.borrow_mut().drain(..report_count));
-        let unreported_ids = std::iter::from_fn(|| self.unreported_ids.borrow_mut().pop_first());
-        let buffers = Vec::from_iter(unreported_ids.filter_map(|id| table.get_buffer(id)).take(MAX_REPORT_COUNT));
-        let watches = buffers.iter().map(|buffer| {
-            self.start_watch(client, buffer.id);
-            let state = buffer.lock_state();
-            let (known, has_pages) = (state.get_visible_token(), state.handles.has_reader());
-            FileReport::Watch { inode: state.get_base().inode, buffer: buffer.id, known, has_pages }
-        });
         let poll = FilePoll {
             shard,
             ticket: table.allocate_ticket(),
-            reports: reports.iter().copied().chain(watches).collect(),
+            reports,
             received,
             session: self.id.get(),
             description: table.description.borrow().clone(),
@@ -164,7 +168,24 @@ impl Session {
         let timeout = ATTEMPT_TIMEOUT + if received.is_some() { FILE_POLL_TIME } else { Default::default() };
         let response =
             client.get_router().call_leader(client.get_site(), shard, Service::Namespace, &request, timeout).await;
-        let Ok(Response::Reply(Reply::Recalls(reply))) = response else {
+        if let Ok(Response::Reply(Reply::Recalls(reply))) = response { Some(reply) } else { None }
+    }
+
+    /// Returns `None` if no leader has replied.
+    async fn send_poll(self: &Rc<Self>, client: &Client, received: Option<Sequence>) -> Option<FileRecalls> {
+        let table = &client.shared.open_files;
+        let report_count = self.reports.borrow().len().min(MAX_REPORT_COUNT);
+        let reports = Vec::from_iter(self.reports.borrow_mut().drain(..report_count));
+        let unreported_ids = std::iter::from_fn(|| self.unreported_ids.borrow_mut().pop_first());
+        let buffers = Vec::from_iter(unreported_ids.filter_map(|id| table.get_buffer(id)).take(MAX_REPORT_COUNT));
+        let watches = buffers.iter().map(|buffer| {
+            self.start_watch(client, buffer.id);
+            let state = buffer.lock_state();
+            let (known, has_pages) = (state.get_visible_token(), state.handles.has_reader());
+            FileReport::Watch { inode: state.get_base().inode, buffer: buffer.id, known, has_pages }
+        });
+        let all_reports = reports.iter().copied().chain(watches).collect();
+        let Some(reply) = self.call_leader(client, all_reports, received).await else {
             self.reports.borrow_mut().extend(reports);
             self.unreported_ids.borrow_mut().extend(buffers.iter().map(|buffer| buffer.id));
             return None;

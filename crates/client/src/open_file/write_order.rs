@@ -138,6 +138,11 @@ impl Client {
         self.wait_for_barrier(Barrier { goal: Goal::AllFiles, collects_stores: true }).await
     }
 
+    /// Saves the edits on which a rename by this user would depend.
+    pub async fn sync_earlier_edits(&self) -> Result<(), Error> {
+        self.wait_for_barrier(Barrier::for_change(Some(self.credentials.uid))).await
+    }
+
     /// After an error the edits are kept, and a later call can save them.
     pub(crate) async fn wait_for_barrier(&self, barrier: Barrier) -> Result<(), Error> {
         let table = &self.shared.open_files;
@@ -319,12 +324,11 @@ impl Buffer {
             state.get_last_batch()?.last_truncation.filter(|_| state.get_base().size > 0 && state.is_savable())?
         };
         let (timeouts, is_same_process) = (self.client.get_timeouts(), self.get_table().is_same_process.get());
-        let is_being_written = self
-            .has_activity(|activity| matches!(activity, Activity::Edit | Activity::Waiter(Level::Write | Level::Map)));
+        let is_being_written = self.has_activity(|activity| matches!(activity, Activity::Edit | Activity::EditStart));
         let timeout = match (thread, is_same_process) {
             _ if self.has_activity(|activity| activity == Activity::Close) => return None,
+            _ if is_being_written => return Some(timeouts.first_write),
             (None, _) | (Some(ThreadId::UNKNOWN), Some(_)) => timeouts.first_write,
-            _ if is_being_written => timeouts.first_write,
             (Some(thread), _) if thread == writer => return None,
             (Some(thread), Some(is_same_process)) if !is_same_process(thread, writer) => {
                 timeouts.first_write_of_other_process

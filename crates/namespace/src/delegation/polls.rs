@@ -85,6 +85,9 @@ fn apply_report(
         FileReport::Watch { inode, buffer, known, has_pages } => {
             return Some((WatchRequest { inode, holder, buffer, ticket, has_pages }, known));
         }
+        FileReport::WatchChange { inode, buffer } => {
+            Event::WatchDuringChange(WatchRequest { inode, holder, buffer, ticket, has_pages: true })
+        }
         FileReport::Served(sequence) => Event::Served(holder, sequence),
         FileReport::Unwatch { buffer } => Event::Unwatch { holder, buffer, ticket },
         FileReport::Cancel { inode, ticket } => {

@@ -74,6 +74,8 @@ pub(super) enum Event {
     Served(HolderId, Sequence),
     /// A grant starts or renews a watch.
     Watch(WatchRequest),
+    /// The running change can have refreshed the other watchers already.
+    WatchDuringChange(WatchRequest),
     /// A report does, so the watcher can have missed changes.
     LateWatch {
         request: WatchRequest,
@@ -181,6 +183,15 @@ impl Machine {
                 }
             }
             Event::Watch(request) => self.watches.insert_watch(request, &mut self.sessions, context),
+            Event::WatchDuringChange(request) => {
+                self.watches.insert_watch(request, &mut self.sessions, context);
+                self.watches.refresh_watchers(
+                    request.inode,
+                    |holder| holder != request.holder,
+                    &mut self.sessions,
+                    context,
+                );
+            }
             Event::LateWatch { request, is_outdated } => {
                 self.watches.insert_watch(request, &mut self.sessions, context);
                 if is_outdated || self.is_mapped_by_other(request.inode, Some(request.holder)) {

@@ -8,8 +8,10 @@ mod lost_and_found;
 mod lost_files;
 mod occupants;
 mod replacement;
+mod snapshots;
 mod unfinished_rewrites;
 
 pub use admin_client::AdminClient;
 pub use incomplete_files::{EarlierVersion, IncompleteFile};
 pub use lost_files::{LostFile, RecoveryError, recover_lost_files};
+pub use snapshots::{ChangeKind, CopyReport, SnapshotContent, SnapshotFile, TreeChange, TreeFile};

@@ -62,58 +62,124 @@ impl Request {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Call {
     /// `Entry`.
-    Lookup { parent: Inode, name: Bytes },
+    Lookup {
+        parent: Inode,
+        name: Bytes,
+    },
     /// `Attributes`, also of a deleted inode until it is purged. Unless `combine_partitions` is set, the times of a
     /// split directory are those of its home partition: enough for a path walk, but not for `stat`.
-    GetAttributes { inode: Inode, combine_partitions: bool },
+    GetAttributes {
+        inode: Inode,
+        combine_partitions: bool,
+    },
     /// `Done`.
-    CheckAccess { inode: Inode, mask: AccessMask },
+    CheckAccess {
+        inode: Inode,
+        mask: AccessMask,
+    },
     /// `File`, with a regular file's manifest or a symlink's target. Reading a symlink needs no permission; a manifest
     /// needs one bit of `mask` or more. With `is_open`, the caller has a handle: the file may be unlinked, and only a
     /// root-owned file at a host whose root is squashed has its permissions checked again.
-    Open { inode: Inode, mask: AccessMask, is_open: bool },
+    Open {
+        inode: Inode,
+        mask: AccessMask,
+        is_open: bool,
+    },
     /// `File` with the version for which a [`Commit`] on `base` without `rebase_on_remote` would be stale, else `Done`.
     /// With `follows_remote`, a `base` that another site has overwritten leads to the visible version.
     /// Permissions are checked as for `Open` with `is_open`.
-    CheckVersion { inode: Inode, base: VersionId, follows_remote: bool },
+    CheckVersion {
+        inode: Inode,
+        base: VersionId,
+        follows_remote: bool,
+    },
     /// `Truncation`. Renews the lease of `holder`.
-    CheckTruncation { inode: Inode, version: VersionId, holder: Option<LockHolder> },
+    CheckTruncation {
+        inode: Inode,
+        version: VersionId,
+        holder: Option<LockHolder>,
+    },
     /// `File`. Like `Open` with `is_open`, for the inode in which a handle with this [`Commit::opened_at`] continues.
     /// `base` is set for a writer.
-    RefreshFile { inode: Inode, mask: AccessMask, opened_at: u64, base: Option<VersionId> },
+    RefreshFile {
+        inode: Inode,
+        mask: AccessMask,
+        opened_at: u64,
+        base: Option<VersionId>,
+    },
     /// `File`.
     Create(Create),
     /// `Commit`, or `Done` if the call has only recreated an ancestor, and must be sent again.
     Revive(Box<Revive>),
     /// `Location`, of the file whose conflict copy `inode` is, or else `Done`.
-    LocateCopyOwner { inode: Inode },
+    LocateCopyOwner {
+        inode: Inode,
+    },
     /// `Done`.
     RenewHandles(HandleRenewal),
     /// `Handles`.
-    CheckHandles { inode: Inode },
+    CheckHandles {
+        inode: Inode,
+    },
     /// `Attributes`.
-    MakeDirectory { parent: Inode, name: Bytes, mode: u16 },
+    MakeDirectory {
+        parent: Inode,
+        name: Bytes,
+        mode: u16,
+    },
     /// `Removed(Some(_))`.
-    Unlink { parent: Inode, name: Bytes },
+    Unlink {
+        parent: Inode,
+        name: Bytes,
+    },
     /// `Removed(Some(_))`. Fails with [`Error::FileChanged`](crate::Error::FileChanged) unless `name` has that state.
-    UnlinkUnchanged { parent: Inode, name: Bytes, expected: ChangeToken },
+    UnlinkUnchanged {
+        parent: Inode,
+        name: Bytes,
+        expected: ChangeToken,
+    },
     /// `Removed(Some(_))`.
     /// `expected` is like [`Rename::expected_target`].
-    RemoveDirectory { parent: Inode, name: Bytes, expected: Option<Inode> },
+    RemoveDirectory {
+        parent: Inode,
+        name: Bytes,
+        expected: Option<Inode>,
+    },
     /// `Attributes`.
-    Link { inode: Inode, parent: Inode, name: Bytes },
+    Link {
+        inode: Inode,
+        parent: Inode,
+        name: Bytes,
+    },
     /// `Removed`, with the inode that was replaced.
     Rename(Rename),
     /// `Attributes`. The mtime of a file is that of `version`, which defaults to the visible one.
-    SetAttributes { inode: Inode, changes: AttributeChanges, version: Option<VersionId> },
+    SetAttributes {
+        inode: Inode,
+        changes: AttributeChanges,
+        version: Option<VersionId>,
+    },
     /// `Xattr`.
-    GetXattr { inode: Inode, name: Bytes },
+    GetXattr {
+        inode: Inode,
+        name: Bytes,
+    },
     /// `XattrNames`.
-    ListXattrs { inode: Inode },
+    ListXattrs {
+        inode: Inode,
+    },
     /// `Done`.
-    SetXattr { inode: Inode, name: Bytes, value: Bytes, mode: XattrMode },
+    SetXattr {
+        inode: Inode,
+        name: Bytes,
+        value: Bytes,
+        mode: XattrMode,
+    },
     /// `Done`.
-    RemoveXattr { inode: Inode, name: Bytes },
+    RemoveXattr {
+        inode: Inode,
+        name: Bytes,
+    },
     /// `Commit`.
     Commit(Commit),
     /// `CommitGroup`. Commits different files in one transaction, each in the name of its own user.
@@ -121,9 +187,18 @@ pub enum Call {
     /// `Locks`.
     SetLocks(SetLocks),
     /// `ConflictingLock`, of a holder other than `holder`.
-    TestLock { inode: Inode, holder: Option<LockHolder>, lock: FileLock, opened_at: u64, base: Option<VersionId> },
+    TestLock {
+        inode: Inode,
+        holder: Option<LockHolder>,
+        lock: FileLock,
+        opened_at: u64,
+        base: Option<VersionId>,
+    },
     /// `Done`. Renews the lease of `holder`.
-    RenewLocks { inode: Inode, holder: LockHolder },
+    RenewLocks {
+        inode: Inode,
+        holder: LockHolder,
+    },
     /// `Claim`.
     ClaimMapping(MappingClaim),
     /// `ClaimRequests`.
@@ -132,32 +207,69 @@ pub enum Call {
     ListDirectory(ListDirectory),
     /// `Path`: from a child of the root down to `directory`. For a deleted directory, its last path. A name is
     /// empty unless the user may search every directory above it.
-    GetPath { directory: Inode },
+    GetPath {
+        directory: Inode,
+    },
     /// Returns [`Reply::Parent`](crate::Reply::Parent), at a cost that does not depend on the depth. The root is its own.
-    GetParent { directory: Inode },
+    GetParent {
+        directory: Inode,
+    },
     /// `Conflicts`: those in the subtree of `directory` that the user may see. The first cursor is empty.
-    ListConflicts { directory: Inode, cursor: Bytes },
+    ListConflicts {
+        directory: Inode,
+        cursor: Bytes,
+    },
     /// `Location`, of the inode in which a handle with this [`Commit::opened_at`] continues.
     /// `base` is set for a writer.
-    LocateFile { inode: Inode, opened_at: u64, base: Option<VersionId> },
+    LocateFile {
+        inode: Inode,
+        opened_at: u64,
+        base: Option<VersionId>,
+    },
     /// `Displacements`: those that `filter` selects, and whose content the user may read. The first cursor is empty.
-    ListDisplacements { shard: ShardId, filter: DisplacementFilter, cursor: Bytes },
+    ListDisplacements {
+        shard: ShardId,
+        filter: DisplacementFilter,
+        cursor: Bytes,
+    },
     /// `PendingFiles`: those with versions from `origin`. The first cursor is 0.
-    ListPendingFiles { shard: ShardId, origin: SiteId, cursor: u64 },
+    ListPendingFiles {
+        shard: ShardId,
+        origin: SiteId,
+        cursor: u64,
+    },
     /// `Statistics`. The sum over all shards describes the site.
-    GetStatistics { shard: ShardId },
+    GetStatistics {
+        shard: ShardId,
+    },
     /// `Lease`.
-    PollLease { shard: ShardId, poll: LeasePoll },
+    PollLease {
+        shard: ShardId,
+        poll: LeasePoll,
+    },
     /// `Done`. Leases the entries and the attributes of those `names` that are on the shard of the first.
-    LeaseNames { parent: Inode, names: Vec<Bytes> },
+    LeaseNames {
+        parent: Inode,
+        names: Vec<Bytes>,
+    },
     /// `Done`. Leases the times of the partition of `directory` on `shard`.
-    LeasePartition { directory: Inode, shard: ShardId },
+    LeasePartition {
+        directory: Inode,
+        shard: ShardId,
+    },
     /// `Done`, with the token of `inode` if the user may search all directories above it. The cost grows with its depth.
-    RequestToken { inode: Inode },
+    RequestToken {
+        inode: Inode,
+    },
     /// `Peer`. One partition's share of a call that another node serves. Needs a node certificate.
-    Peer { shard: ShardId, payload: Bytes },
+    Peer {
+        shard: ShardId,
+        payload: Bytes,
+    },
     /// `Path`, from the topology leader's memory alone: without conflict names, and possibly outdated. Needs root.
-    GuessPath { directory: Inode },
+    GuessPath {
+        directory: Inode,
+    },
     /// `Acquisition`.
     Acquire(Acquire),
     /// `Commits`.
@@ -167,17 +279,27 @@ pub enum Call {
     /// `ConflictingLock`: `None` if it is the waiter's turn. Otherwise the client repeats the call at once.
     WaitForLock(LockWait),
     /// `BlockingHolders`. Needs root.
-    ListBlockingHolders { shard: ShardId },
+    ListBlockingHolders {
+        shard: ShardId,
+    },
     /// `PlacementStamps`, for at most [`MAX_PAGE_ENTRIES`](crate::limits::MAX_PAGE_ENTRIES) directories.
-    GetPlacementStamps { directories: Vec<Inode> },
+    GetPlacementStamps {
+        directories: Vec<Inode>,
+    },
     /// Like `SetAttributes`, for the descriptors of a removed directory at this site. `StaleInode` for any other inode.
-    ChangeRemovedDirectory { inode: Inode, changes: AttributeChanges },
+    ChangeRemovedDirectory {
+        inode: Inode,
+        changes: AttributeChanges,
+    },
     /// `SourceFiles`, for the first of `inodes`, which all have one home shard.
-    ReadFiles { inodes: Vec<Inode> },
+    ReadFiles {
+        inodes: Vec<Inode>,
+    },
     /// `Inodes`, of the files that the call has created.
     CreateFiles(CreateFiles),
     /// `Attributes`, of the inode that has the content.
     Restore(Restore),
+    Snapshot(crate::SnapshotCall),
 }
 
 /// `open(O_CREAT)`, `mknod` and `symlink`.
@@ -475,6 +597,7 @@ impl Call {
             Self::CommitFiles(CommitFiles { files, .. }) => {
                 files.first().map_or(ShardId::TOPOLOGY, |commit| shards.get_home_shard(commit.file.inode))
             }
+            Self::Snapshot(call) => call.get_shard(shards),
             Self::PollLease { shard, .. }
             | Self::PollFiles(FilePoll { shard, .. })
             | Self::ListBlockingHolders { shard }

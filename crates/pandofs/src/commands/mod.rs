@@ -23,6 +23,7 @@ mod server;
 mod site;
 mod status;
 mod sync;
+mod user_snapshots;
 
 use anyhow::Result;
 use clap::Subcommand;
@@ -47,6 +48,9 @@ pub enum Command {
     Site(site::SiteCommand),
     #[command(subcommand)]
     Certificate(certificate::CertificateCommand),
+    /// Take, list and delete snapshots, and restore files from them
+    #[command(subcommand)]
+    Snapshot(user_snapshots::UserSnapshotCommand),
     Fsck(fsck::FsckCommand),
     #[command(subcommand)]
     Bench(bench::BenchCommand),
@@ -69,6 +73,7 @@ impl Command {
             Self::Node(command) => command.run(),
             Self::Site(command) => command.run(),
             Self::Certificate(command) => command.run(),
+            Self::Snapshot(command) => command.run(),
             Self::Fsck(command) => command.run(),
             Self::Bench(command) => command.run(),
             Self::Completions(command) => command.run(),

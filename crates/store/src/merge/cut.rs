@@ -15,6 +15,7 @@ pub(crate) struct Cut {
     pub through: VersionVector,
     /// Those on which step 0 runs.
     pub shards: Vec<ShardId>,
+    pub snapshot_events: Vec<crate::SnapshotEvent>,
 }
 
 impl Cut {
@@ -29,6 +30,7 @@ pub(crate) struct MergeRecord {
     pub origin: SiteId,
     pub timestamp: u64,
     pub dependencies: VersionVector,
+    pub snapshot_event: Option<crate::SnapshotEvent>,
 }
 
 /// The greatest causally closed vector within `limits`. `records` are the merge records that are not yet merged.
@@ -59,7 +61,12 @@ mod tests {
     }
 
     fn create_record(origin: u16, timestamp: u64, dependencies: [u64; 4]) -> MergeRecord {
-        MergeRecord { origin: SiteId(origin), timestamp, dependencies: create_vector(dependencies) }
+        MergeRecord {
+            origin: SiteId(origin),
+            timestamp,
+            snapshot_event: None,
+            dependencies: create_vector(dependencies),
+        }
     }
 
     #[test]

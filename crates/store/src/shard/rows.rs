@@ -18,6 +18,7 @@
 //! | `FB` `01` shard, start of its term | a receipt of that shard |
 //! | `FB` `02` | [`pandofs_storage::Retention`] |
 //! | `FB` `04` owner, on the topology shard | [`crate::RetainedHistory`] |
+//! | `FB` `05` id, on the topology shard | a snapshot (see `catalog`) |
 //! | `FC`, on the topology shard | [`crate::Damage`] |
 //! | `FD` | the attachment epoch |
 //! | `FE` and any suffix | a site-local row of the application |
@@ -53,6 +54,7 @@ pub(crate) const GAPS_KEY: &[u8] = &[0xFB];
 pub(crate) const RECEIPT_SECRET_KEY: &[u8] = &[0xFB, 0];
 pub(crate) const RECEIPT_PREFIX: &[u8] = &[0xFB, 1];
 pub(crate) const RETENTION_OWNER_PREFIX: &[u8] = &[0xFB, 4];
+pub(crate) const SNAPSHOT_PREFIX: &[u8] = &[0xFB, 5];
 pub(crate) const DAMAGE_KEY: &[u8] = &[0xFC];
 pub(crate) const ATTACHMENT_EPOCH_KEY: &[u8] = &[0xFD];
 

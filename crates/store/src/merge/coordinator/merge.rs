@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use futures_util::future::join;
-use pandofs_runtime::codec::decode;
+use pandofs_runtime::codec::decode_prefix;
 use pandofs_runtime::{count, probe};
 use pandofs_transport::ShardId;
 
@@ -11,6 +11,7 @@ use super::Coordinator;
 use super::poller::Poll;
 use super::running_job::RunningJob;
 use crate::attachment::list_positions;
+use crate::history::catalog::{SnapshotEvent, end_cut_at_snapshot};
 use crate::merge::cut::{Cut, MergeRecord, choose_cut};
 use crate::merge::job::JobTotals;
 use crate::shard::rows::MergeState;
@@ -78,7 +79,11 @@ impl Coordinator {
     fn create_cut(&self, poll: &Poll, after: &VersionVector) -> Cut {
         let mut limits = poll.find_minimum(|report| &report.limits);
         limits.raise_all(after);
-        let through = choose_cut(self.merges.shards.site, limits.clone(), &self.read_merge_records(after, &limits));
+        let records = self.read_merge_records(after, &limits);
+        let mut through = choose_cut(self.merges.shards.site, limits.clone(), &records);
+        let events =
+            records.iter().filter_map(|each| Some((each.origin, each.timestamp, each.snapshot_event.as_ref()?)));
+        let snapshot_events = end_cut_at_snapshot(events, after, &mut through);
         let is_included = |&(origin, first): &(_, u64)| first <= through.get(origin);
         let shards = self.merges.shards.router.layout.list_shards().zip(&poll.reports);
         let shards = shards.filter(|&(shard, report)| {
@@ -89,6 +94,7 @@ impl Coordinator {
             mergeable: poll.find_minimum(|report| &report.mergeable),
             byte_limit: poll.cut_bytes,
             through,
+            snapshot_events,
             limits,
         }
     }
@@ -98,6 +104,7 @@ impl Coordinator {
         let state = MergeState { merged: cut.through.clone(), ..state };
         self.poller.directive.borrow_mut().cut_start = cut.through.clone();
         let mut job = self.start_job(JobKind::Merge, cut.shards.clone(), state).await?;
+        job.snapshot_events.clone_from(&cut.snapshot_events);
         job.description.has_backlog = cut.is_partial();
         job.run_step().await;
         // A poll of local shards and a failing job can both end without I/O, so retries must wait for the poll interval.
@@ -145,7 +152,8 @@ impl Coordinator {
             records.extend(items.filter(|item| item.is_merge_record).map(|item| MergeRecord {
                 origin,
                 timestamp: item.timestamp,
-                dependencies: decode(&item.payload).expect("a site's merge record holds a vector"),
+                snapshot_event: SnapshotEvent::from_item(item),
+                dependencies: decode_prefix(&item.payload).expect("a site's merge record holds a vector"),
             }));
         }
         records

@@ -46,6 +46,7 @@ pub(super) struct RunningJob {
     pub description: JobDescription,
     state: MergeState,
     step_timeout: Duration,
+    pub snapshot_events: Vec<crate::SnapshotEvent>,
     has_steps: bool,
     tokens: BTreeMap<ShardId, Token>,
     /// For each step that has not started.
@@ -83,6 +84,7 @@ impl Coordinator {
             },
             state,
             step_timeout: self.step_timeout,
+            snapshot_events: Vec::new(),
             has_steps: !shards.is_empty(),
             tokens,
             mailboxes: [(0, shards.into_iter().map(|shard| (shard, Vec::new())).collect())].into(),
@@ -250,9 +252,10 @@ impl RunningJob {
         // A cut without operations adds no dependency, and a record of it would keep the sites merging for ever.
         let needs_record = self.result.as_ref().is_ok_and(|totals| totals.call_counts.get_maximum() > 0);
         let items = if needs_record { Item::encode_merge_record(timestamp, merged) } else { Bytes::new() };
-        let writes = [Write::Put { key: MERGE_STATE_KEY, value: &encode(&self.state) }].into_iter().collect();
+        let mut writes = [Write::Put { key: MERGE_STATE_KEY, value: &encode(&self.state) }].into_iter().collect();
         let mut branches: Vec<_> =
             self.tokens.iter().map(|(&shard, &token)| (shard, token, Effects::default())).collect();
+        self.snapshot_events.iter().for_each(|event| event.append_writes(timestamp, merged, &mut writes));
         branches[ShardId::TOPOLOGY.to_index()].2 = Effects { writes, items, ..Effects::default() };
         let (transactions, runtime) = (&self.merges.transactions, &self.leader.runtime);
         let start = runtime.get_monotonic_time();

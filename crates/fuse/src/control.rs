@@ -10,13 +10,14 @@ use std::fs::File;
 use std::io;
 use std::os::fd::AsRawFd;
 use std::os::unix::ffi::OsStrExt;
+use std::path::Path;
 use std::rc::Rc;
 use std::time::Duration;
 
 use bytes::Bytes;
 use fuser::{Errno, FileHandle};
 use futures_util::future::try_join;
-use pandofs_admin::{AdminClient, IncompleteFile};
+use pandofs_admin::{AdminClient, CloneReport, IncompleteFile};
 use pandofs_client::{ChangeToken, Conflict, Inode};
 use pandofs_progress::{SyncError, format_site_name, get_site_names, get_site_position, wait_for_replication};
 use pandofs_runtime::codec::{decode, encode};
@@ -48,6 +49,7 @@ enum Command {
     ListIncompleteFiles,
     OpenLastCompleteVersion { name: Bytes },
     ReadOpenedVersion { offset: u64 },
+    CloneTree { source: Bytes, target: Bytes },
 }
 
 /// A file whose data the mount's site does not hold in full.
@@ -106,7 +108,7 @@ impl MountControl {
         &self,
         site_names: Vec<String>,
         timeout: Duration,
-    ) -> io::Result<Result<(), ReplicationError>> {
+    ) -> io::Result<Result<Vec<(String, bool)>, ReplicationError>> {
         self.run_command(&Command::WaitForReplication { site_names, timeout })
     }
 
@@ -132,6 +134,12 @@ impl MountControl {
     /// Returns at least one byte if `offset` is below the size.
     pub fn read_opened_version(&self, offset: u64) -> io::Result<Bytes> {
         self.run_command(&Command::ReadOpenedVersion { offset })
+    }
+
+    /// Both paths are relative to the directory, and lead through no symbolic link. The inner error has ended the whole clone.
+    pub fn clone_tree(&self, source: &Path, target: &Path) -> io::Result<Result<CloneReport, String>> {
+        let [source, target] = [source, target].map(|path| Bytes::copy_from_slice(path.as_os_str().as_bytes()));
+        self.run_command(&Command::CloneTree { source, target })
     }
 
     fn run_command<T: DeserializeOwned>(&self, command: &Command) -> io::Result<T> {
@@ -195,9 +203,20 @@ impl Context {
             Command::GetChangeToken { name } => {
                 encode(&ChangeToken::from(self.client.lookup(directory?.inode, &name).await?))
             }
-            Command::RemoveUnchangedFile { .. } if self.mount.flags.is_read_only => return Err(Errno::EROFS.into()),
+            Command::RemoveUnchangedFile { .. } | Command::CloneTree { .. } if self.mount.flags.is_read_only => {
+                return Err(Errno::EROFS.into());
+            }
             Command::RemoveUnchangedFile { name, expected } => {
                 encode(&self.client.remove_unchanged_file(directory?.inode, &name, expected).await?)
+            }
+            Command::CloneTree { source, target } => {
+                self.client.sync_earlier_edits().await?;
+                encode(
+                    &AdminClient::new(&self.client)
+                        .clone_path(directory?.inode, &source, &target)
+                        .await
+                        .map_err(|error| error.to_string()),
+                )
             }
             Command::ListIncompleteFiles => encode(&self.list_incomplete_files(directory?.inode).await?),
             Command::OpenLastCompleteVersion { name } => {
@@ -254,7 +273,11 @@ impl Context {
         Ok(reply)
     }
 
-    async fn wait_for_replication(&self, site_names: &[String], timeout: Duration) -> Result<(), ReplicationError> {
+    async fn wait_for_replication(
+        &self,
+        site_names: &[String],
+        timeout: Duration,
+    ) -> Result<Vec<(String, bool)>, ReplicationError> {
         let (router, origin) = (self.client.get_router(), self.client.get_site());
         let (start, query_timeout) = (router.runtime.get_monotonic_time(), timeout.max(MIN_QUERY_TIMEOUT));
         let queries =
@@ -271,7 +294,8 @@ impl Context {
         let targets = Vec::from_iter(sites.into_iter().map(|(site, _)| site));
         let describe_error = |error| ReplicationError::new(error, &known_names);
         let timeout = timeout.saturating_sub(router.runtime.get_monotonic_time() - start).max(MIN_QUERY_TIMEOUT);
-        wait_for_replication(router, &[origin], &targets, timeout).await.map_err(describe_error)
+        let sites = wait_for_replication(router, &[origin], &targets, timeout).await.map_err(describe_error)?;
+        Ok(sites.iter().map(|each| (format_site_name(&known_names, each.site), each.is_exact)).collect())
     }
 }
 

@@ -6,6 +6,7 @@ mod bench;
 mod bench_costs;
 mod bench_report;
 mod certificate;
+mod clone;
 mod conflicts;
 mod dev;
 mod documentation;
@@ -21,6 +22,7 @@ mod retire;
 mod revoke;
 mod server;
 mod site;
+mod snapshot;
 mod status;
 mod sync;
 
@@ -35,12 +37,15 @@ pub enum Command {
     Server(server::ServerCommand),
     Mount(mount::MountCommand),
     Sync(sync::SyncCommand),
+    Clone(clone::CloneCommand),
     Status(status::StatusCommand),
     Monitor(monitor::MonitorCommand),
     #[command(subcommand)]
     Conflicts(conflicts::ConflictsCommand),
     #[command(subcommand)]
     Incomplete(incomplete::IncompleteCommand),
+    #[command(subcommand)]
+    Snapshot(snapshot::SnapshotCommand),
     #[command(subcommand)]
     Node(node::NodeCommand),
     #[command(subcommand)]
@@ -62,10 +67,12 @@ impl Command {
             Self::Server(command) => command.run(),
             Self::Mount(command) => command.run(),
             Self::Sync(command) => command.run(),
+            Self::Clone(command) => command.run(),
             Self::Status(command) => command.run(),
             Self::Monitor(command) => command.run(),
             Self::Conflicts(command) => command.run(),
             Self::Incomplete(command) => command.run(),
+            Self::Snapshot(command) => command.run(),
             Self::Node(command) => command.run(),
             Self::Site(command) => command.run(),
             Self::Certificate(command) => command.run(),

@@ -17,6 +17,7 @@ use crate::shard::leader::Leader;
 use crate::{Shards, StoreError};
 
 /// The horizon is at least this many nanoseconds below each transaction that the topology shard has yet to apply.
+/// While timestamps stand still, it is instead a timestamp from at least this long ago.
 pub const HORIZON_DELAY: u64 = 2_000_000_000;
 const UPDATE_INTERVAL: Duration = Duration::from_secs(1);
 
@@ -42,10 +43,15 @@ impl Shards {
         let history = SiteHistory::new(&self.router, self.site).with_timeout(UPDATE_INTERVAL);
         let data_shards = self.router.layout.list_shards().filter(|&shard| shard != ShardId::TOPOLOGY);
         let mut acknowledged = Vec::from_iter(data_shards.map(|shard| (shard, Rc::default())));
+        // After a clock was set back, timestamps stand still, so the delay also passes in monotonic time.
+        let mut closed_timestamps = [0; 1 + (HORIZON_DELAY / UPDATE_INTERVAL.as_nanos() as u64) as usize];
         loop {
             leader.runtime.sleep(UPDATE_INTERVAL).await;
             let last_commit = leader.streams.directive.borrow().commits.as_ref().map_or(0, |each| each.get_maximum());
-            let limit = leader.find_closed_timestamp(leader.clock.generate_timestamp()).saturating_sub(HORIZON_DELAY);
+            let closed = leader.find_closed_timestamp(leader.clock.generate_timestamp());
+            let limit = closed.saturating_sub(HORIZON_DELAY).max(closed_timestamps[0].min(closed));
+            closed_timestamps[0] = closed;
+            closed_timestamps.rotate_left(1);
             let horizon = last_commit.min(limit).max(self.get_history_horizon(leader.shard));
             if self.limit_retention(&leader, &compute_retention(&leader.table, horizon)).await.is_err() {
                 continue;

@@ -37,14 +37,19 @@ fn count_leaderships(request_cost: Duration) -> [usize; 3] {
             }
         };
         let observe_map = async {
-            let (mut previous, mut moved_shards) = (cluster.get_map(SITE), BTreeSet::new());
+            let (mut previous, mut former_leaders) = (cluster.get_map(SITE), BTreeSet::new());
             // A site makes one move for each measurement of the load.
             for _ in 0..=MAX_MOVE_COUNT {
                 simulation.sleep(30 * SECOND).await;
                 let map = cluster.get_map(SITE);
                 let has_moved = |&shard: &ShardId| map.get_placement(shard) != previous.get_placement(shard);
                 for shard in cluster.layout.list_shards().filter(has_moved) {
-                    assert!(moved_shards.insert(shard), "the leader of {shard} has moved twice");
+                    let [source, target] = [&previous, &map].map(|map| map.get_placement(shard).list_voters()[0]);
+                    assert!(
+                        !former_leaders.contains(&target),
+                        "{shard} moves to node {target}, which was relieved before"
+                    );
+                    former_leaders.insert(source);
                 }
                 previous = map;
             }

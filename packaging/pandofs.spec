@@ -24,7 +24,6 @@ getent passwd pandofs >/dev/null ||
 # An upgrade restarts nothing: the nodes of a site must restart one at a time.
 %post
 [ -e /var/lib/pandofs ] || install -d -o pandofs -g pandofs -m 0700 /var/lib/pandofs
-install -d -o pandofs -g pandofs /etc/pandofs/started
 [ -e /etc/pandofs/data ] || [ -L /etc/pandofs/data ] || ln -s /var/lib/pandofs /etc/pandofs/data
 [ ! -d /run/systemd/system ] || systemctl daemon-reload || true
 

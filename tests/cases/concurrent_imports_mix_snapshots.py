@@ -116,6 +116,7 @@ def check_imports(work_directory: Path) -> Result:
     cluster = Deployment(work_directory)
     for site in FOUNDING_SITES:
         cluster.start_site(site)
+        cluster.run_admin("site create", site)
     cluster.sync_sites()
     austin = cluster.mount_site("austin")
     for index in range(FILE_COUNT):

@@ -28,6 +28,7 @@ def check_first_start(work_directory: Path) -> Result:
     for site in SITES[:2]:
         for index in range(3):
             subprocess.Popen([BINARY, "server", "--cluster", authority, "--node", f"{site}-{index}"], stderr=subprocess.DEVNULL)
+        run_command(BINARY, "site", "create", "--cluster", authority, site)
         (work_directory / site).mkdir()
         run_command(BINARY, "mount", "--cluster", authority, "--site", site, "--log-file", work_directory / "log", work_directory / site)
     (work_directory / "austin" / "file").write_text("saved")

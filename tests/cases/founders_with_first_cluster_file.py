@@ -4,7 +4,6 @@ cluster file, and still have their keys. After a power loss, they and a client s
 Control: they have the current cluster file.
 Right outcome: calls fail until the current nodes start. No listing omits the old file."""
 
-import shutil
 import subprocess
 import time
 from pathlib import Path
@@ -15,7 +14,7 @@ FOUNDING_NODES = [f"austin-{index}" for index in range(3)]
 
 
 def check_founding_nodes(
-    work_directory: Path, site_count: int = 1, is_mount_outdated: bool = False, outdated_count: int = 3, keeps_records: bool = False
+    work_directory: Path, site_count: int = 1, is_mount_outdated: bool = False, outdated_count: int = 3
 ) -> Result:
     cluster = Cluster(work_directory, f"--sites {site_count} --shards 2")
     (cluster.get_mount("austin") / "old").write_text("old")
@@ -29,8 +28,6 @@ def check_founding_nodes(
         if node.startswith("austin-"):
             cluster.run_dev("node kill", node)
     for node in FOUNDING_NODES:
-        if keeps_records:
-            shutil.copytree(cluster.directory / "started", work_directory / node / "started")
         if not IS_CONTROL and node in FOUNDING_NODES[:outdated_count]:
             (work_directory / node / "cluster.toml").write_text(first_cluster_file)
         subprocess.Popen([BINARY, "server", "--node", node, "--cluster", work_directory / node], stderr=subprocess.DEVNULL)

@@ -20,6 +20,7 @@ def check_initialization(work_directory: Path) -> Result:
         return Result(True, process.stdout)
     for node in nodes:
         subprocess.Popen([BINARY, "server", "--cluster", authority, "--node", node], stderr=subprocess.DEVNULL)
+    run_command(BINARY, "site", "create", "--cluster", authority, "austin")
     mount = work_directory / "mount"
     mount.mkdir()
     process = run_command(BINARY, "mount", "--cluster", authority, "--site", "austin", "--log-file", work_directory / "log", mount, check=False)

@@ -70,6 +70,7 @@ def check_monitor(work_directory: Path) -> Result:
     cluster = Deployment(work_directory)
     for site in FOUNDING_SITES:
         cluster.start_site(site)
+        cluster.run_admin("site create", site)
     cluster.sync_sites()
     earlier_port = None if IS_CONTROL else start_monitor(cluster)
     (work_directory / "haifa.toml").write_text(cluster.format_site("haifa"))

@@ -104,6 +104,7 @@ def check_relay(work_directory: Path) -> Result:
     cluster = Deployment(work_directory)
     for site in FOUNDING_SITES:
         cluster.start_site(site)
+        cluster.run_admin("site create", site)
     cluster.sync_sites()
     austin, munich, bengaluru = map(cluster.mount_site, FOUNDING_SITES)
     (work_directory / "haifa.toml").write_text(cluster.format_site("haifa"))

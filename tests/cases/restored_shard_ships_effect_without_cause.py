@@ -56,6 +56,9 @@ def check_restored_shard(work_directory: Path, is_alone: bool = False, mount_cou
         run_command("rm", "-r", cluster.directory / "data" / node)
         (work_directory / node).rename(cluster.directory / "data" / node)
     run_on_nodes(cluster, "node start", ROOT_SHARD_NODES + TOPOLOGY_NODES)
+    if mount_count > 1:
+        assert wait_until(lambda: cluster.get_status()["sites"][0]["healthy"], 30)
+        run_command("touch", result.with_name("later"), check=False)
     if wait_until(lambda: cluster.get_status()["sites"][0]["restored_sites"] == ["austin"], 15):
         return Result(not IS_CONTROL, "austin is refused")
     (austin / "other").write_text("other")

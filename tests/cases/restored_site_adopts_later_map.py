@@ -1,12 +1,12 @@
 #!/usr/bin/env python3
 """austin has six nodes, and is backed up while stopped. A node is added and takes over replicas, without any write. Then the backup
 is restored, the added node is gone, and the nodes of the topology shard start last. Control: no node is added.
-Right outcome: austin has the file of the backup, and exchanges new ones with munich."""
+Right outcome: austin is refused as restored, and still serves the file of the backup. munich continues after its retirement."""
 
 import time
 from pathlib import Path
 
-from common import IS_CONTROL, Cluster, Result, run_case, run_command
+from common import IS_CONTROL, Cluster, Result, run_case, run_command, wait_until
 
 
 def check_restore(work_directory: Path, node_count: int = 6, are_nodes_replaced: bool = False) -> Result:
@@ -36,13 +36,22 @@ def check_restore(work_directory: Path, node_count: int = 6, are_nodes_replaced:
     for node in reversed(nodes):
         cluster.run_dev("node start", node)
         time.sleep(4)
+    return check_refusal(cluster, work_directory)
+
+
+def check_refusal(cluster: Cluster, work_directory: Path) -> Result:
+    is_refused = wait_until(lambda: any(site["restored_sites"] == ["austin"] for site in cluster.get_status()["sites"]), 20)
+    if IS_CONTROL or not is_refused:
+        return Result(IS_CONTROL and not is_refused and cluster.sync_sites(30), f"{is_refused=}")
     mount = work_directory / "new-mount"
     mount.mkdir()
     cluster.run_admin("mount", "--site", "austin", "--log-file", work_directory / "mount.log", mount)
-    (mount / "new").write_bytes((mount / "file").read_bytes() * 100_000)
+    is_read_only = "Read-only file system" in run_command("touch", mount / "new", check=False).stdout
+    content = (mount / "file").read_text()
+    cluster.run_admin("site retire", "austin")
     (cluster.get_mount("munich") / "other").write_text("other" * 100_000)
-    is_synchronized = cluster.sync_sites(30, check=False)
-    return Result(is_synchronized and (mount / "file").read_text() == "saved", f"{is_synchronized=}")
+    cluster.sync_sites(30)
+    return Result(is_read_only and content == (cluster.get_mount("munich") / "file").read_text() == "saved", f"{is_read_only=}, {content=}")
 
 
 if __name__ == "__main__":

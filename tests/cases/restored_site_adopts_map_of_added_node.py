@@ -1,11 +1,11 @@
 #!/usr/bin/env python3
 """Like restored_site_adopts_later_map, but the added node, which has no backup, starts with the others and keeps its disk.
-Control: it is emptied. Right outcome: austin has the file of the backup, and exchanges new ones with munich."""
+Control: it is emptied. Right outcome: austin is refused as restored, and munich continues after its retirement."""
 
 import time
 from pathlib import Path
 
-from common import IS_CONTROL, Cluster, Result, run_case, run_command
+from common import IS_CONTROL, Cluster, Result, run_case, run_command, wait_until
 
 
 def check_restore(work_directory: Path, node_count: int = 6) -> Result:
@@ -34,13 +34,12 @@ def check_restore(work_directory: Path, node_count: int = 6) -> Result:
         cluster.run_dev("node wipe", "austin-6")
     for node in ["austin-6", *nodes]:
         cluster.run_dev("node start", node)
-    mount = work_directory / "new-mount"
-    mount.mkdir()
-    cluster.run_admin("mount", "--site", "austin", "--log-file", work_directory / "mount.log", mount)
-    (mount / "new").write_bytes((mount / "file").read_bytes() * 100_000)
+    is_refused = wait_until(lambda: any(site["restored_sites"] == ["austin"] for site in cluster.get_status()["sites"]), 30)
+    report = cluster.run_admin("status").stdout
+    cluster.run_admin("site retire", "austin")
     (cluster.get_mount("munich") / "other").write_text("other" * 100_000)
-    is_synchronized = cluster.sync_sites(30, check=False)
-    return Result(is_synchronized and (mount / "file").read_text() == "saved", f"{is_synchronized=}")
+    cluster.sync_sites(30)
+    return Result(is_refused and (cluster.get_mount("munich") / "file").read_text() == "saved", f"{is_refused=}; {report}")
 
 
 if __name__ == "__main__":

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Like staggered_restore_forks_history, with emptied disks. munich has never had contact, and all machines keep `started`."""
+"""Like staggered_restore_forks_history, with emptied disks."""
 
 from common import run_case
 from staggered_restore_forks_history import check_history

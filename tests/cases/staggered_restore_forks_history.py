@@ -27,15 +27,7 @@ def check_history(work_directory: Path, is_emptied: bool = False) -> Result:
         cluster.run_dev("node start", node)
         time.sleep(3)
 
-    if is_emptied:
-        # A new cluster in which munich has never had contact.
-        for node in (nodes := list(cluster.get_node_pids())):
-            replace_disk(node)
-        run_command("rm", "-rf", cluster.directory / "started")
-        cluster.run_dev("partition", "munich")
-        for node in nodes:
-            cluster.run_dev("node start", node)
-    else:
+    if not is_emptied:
         for node in NODES:
             cluster.stop_node(node)
         for node in NODES:
@@ -43,7 +35,7 @@ def check_history(work_directory: Path, is_emptied: bool = False) -> Result:
         for node in NODES:
             start_node(node)
         cluster.sync_sites()
-        cluster.run_dev("partition", "munich")
+    cluster.run_dev("partition", "munich")
     (austin / "first").write_text("first")
     assert wait_until((bengaluru / "first").exists, 30)
 

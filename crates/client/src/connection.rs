@@ -112,8 +112,6 @@ pub(crate) struct Connection {
     clock_recovery: Rc<ClockRecovery>,
     /// Set when a node has refused a start time, which shows that this host's wall time is far from the site's.
     is_wall_time_wrong: Cell<bool>,
-    /// Set when the site's map has matched the cluster file.
-    is_map_checked: Cell<bool>,
 }
 
 impl Connection {
@@ -134,7 +132,6 @@ impl Connection {
             outage_detector: OutageDetector::new(router.runtime.clone()),
             clock_recovery: Rc::default(),
             is_wall_time_wrong: Cell::new(false),
-            is_map_checked: Cell::new(false),
             router,
         }
     }
@@ -384,24 +381,6 @@ impl Connection {
         response
     }
 
-    /// Returns whether the site's map has matched the cluster file by `deadline`.
-    async fn check_map(&self, deadline: Duration) -> bool {
-        let timeout = deadline.saturating_sub(self.get_runtime().get_monotonic_time());
-        match self
-            .get_runtime()
-            .run_with_timeout(timeout, self.router.membership.wait_for_listed_nodes(self.site))
-            .await
-        {
-            Ok(()) => self.is_map_checked.set(true),
-            Err(_) => tracing::error!(
-                "no node of {} that answers knows the added nodes of the cluster file; start them, or \
-                 copy that file to its nodes and restart those, or repeat `pandofs node add`",
-                self.router.layout.get_site_name(self.site)
-            ),
-        }
-        self.is_map_checked.get()
-    }
-
     /// Returns `None` if no leader has responded by `deadline`.
     async fn send_to_shard(
         &self,
@@ -409,9 +388,6 @@ impl Connection {
         shard: ShardId,
         deadline: Duration,
     ) -> Result<Option<Response>, Error> {
-        if !self.is_map_checked.get() && !Box::pin(self.check_map(deadline)).await {
-            return Ok(None);
-        }
         let runtime = self.get_runtime();
         let (start, mut attempt_count) = (runtime.get_monotonic_time(), 0);
         loop {

@@ -6,7 +6,6 @@
 //! | `certificates/authority.pem` | The certificate that signs all others |
 //! | `certificates/ROLE.pem`, `ROLE.key` | For `administrator`, `client`, `client-root-trusted` or `node-NODE` |
 //! | `certificates/revocations.crl` | The revocation list, if there is one |
-//! | `started/` | The nodes that have started with this directory, which write it themselves |
 //!
 //! The directory that `initialize` creates also holds the files of the [`Authority`].
 
@@ -15,6 +14,7 @@ use std::fs;
 use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::time::SystemTime;
 
 use pandofs_transport::{Layout, NodeId, Role, SiteId};
 use rustls::pki_types::CertificateDer;
@@ -55,6 +55,14 @@ impl ClusterDirectory {
     /// no key of this directory.
     pub fn replace_authority(&self, path: &Path) -> Result<Self, ClusterError> {
         Self::new(path, self.config.clone()).write_files(&self.read_cluster_file()?, Some(&self.load_cluster_id()?))
+    }
+
+    /// Creates a directory in `path` for a new cluster that continues from a backup of this one. Its id is that of the first
+    /// cluster, a hyphen and the current time. It needs no key of this directory.
+    pub fn create_restored_cluster(&self, path: &Path) -> Result<Self, ClusterError> {
+        let time = SystemTime::now().duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default().as_nanos();
+        let cluster_id = format!("{}-{time:x}", get_first_cluster_id(&self.load_cluster_id()?));
+        Self::new(path, self.config.clone()).write_files(&self.read_cluster_file()?, Some(&cluster_id))
     }
 
     pub fn load(path: &Path) -> Result<Self, ClusterError> {
@@ -173,7 +181,7 @@ impl ClusterDirectory {
         self.path.join(node.data_directory.clone().unwrap_or_else(|| Path::new("data").join(&node.name)))
     }
 
-    /// A fingerprint of the first certificate authority, which distinguishes this cluster from all others.
+    /// A fingerprint of the first certificate authority, which distinguishes this cluster from all others. A restore adds a suffix.
     pub fn load_cluster_id(&self) -> Result<String, ClusterError> {
         let authority = self.load_authority_certificate()?;
         Ok(parse_inherited_cluster_id(&authority).unwrap_or_else(|| blake3::hash(&authority).to_hex()[..32].into()))
@@ -244,6 +252,9 @@ impl ClusterDirectory {
         let clients = [false, true].map(|is_root_trusted| Role::Client { is_root_trusted });
         let authority = Authority::create(&self, inherited_cluster_id)?;
         authority.issue_role_certificates(nodes.chain(clients).chain([Role::Administrator]))?;
+        if inherited_cluster_id.is_none() {
+            self.write_creation_permits()?;
+        }
         self.write_cluster_file(text)?;
         Ok(self)
     }
@@ -256,6 +267,11 @@ impl ClusterDirectory {
     fn write_cluster_file(&self, text: &str) -> Result<(), ClusterError> {
         replace_file(&self.path.join(CLUSTER_FILE_NAME), text.as_bytes(), PUBLIC_MODE)
     }
+}
+
+/// The id that the cluster with `cluster_id` had before any restore.
+pub fn get_first_cluster_id(cluster_id: &str) -> &str {
+    cluster_id.split_once('-').map_or(cluster_id, |(first_id, _)| first_id)
 }
 
 fn parse_config(path: &Path, text: &str) -> Result<ClusterConfig, ClusterError> {

@@ -7,6 +7,7 @@ mod credentials;
 mod directory;
 mod files;
 mod revocation;
+mod site_creation;
 mod validation;
 
 use std::path::PathBuf;
@@ -15,7 +16,7 @@ pub use authority::{Authority, CertificateState, DEFAULT_VALIDITY_DAYS};
 pub use certificate::{Certificate, EXPIRY_WARNING_PERIOD, Serial, get_certificate_name};
 pub use config::{ClusterConfig, DEFAULT_DATA_SHARD_COUNT, FORMAT_VERSION, NodeConfig, SiteConfig, Tuning};
 pub use credentials::{CredentialFiles, Credentials};
-pub use directory::{CLUSTER_FILE_NAME, ClusterDirectory};
+pub use directory::{CLUSTER_FILE_NAME, ClusterDirectory, get_first_cluster_id};
 pub use revocation::{RevocationList, Revocations};
 pub use validation::ConfigError;
 

@@ -77,6 +77,14 @@ impl Revocations {
 }
 
 impl ClusterDirectory {
+    /// Removes the list in `directory`, unless this cluster's authority has signed it.
+    pub fn remove_foreign_revocation_file(&self, directory: &Path) -> Result<(), ClusterError> {
+        match self.load_revocation_file(directory) {
+            Err(ClusterError::InvalidCertificate { path, .. }) => fs::remove_file(&path).map_err(attach_path(&path)),
+            result => result,
+        }
+    }
+
     /// Adopts the list in `directory`, if there is one.
     pub fn load_revocation_file(&self, directory: &Path) -> Result<(), ClusterError> {
         let path = directory.join(FILE_NAME);

@@ -16,7 +16,7 @@ use crate::cluster::stop_cluster;
 use crate::mount::{MountProcess, unmount};
 use crate::ports::to_loopback_address;
 use crate::process::{Process, Startup};
-use crate::readiness::{STARTUP_TIMEOUT, wait_for_leaders, wait_for_nodes};
+use crate::readiness::{STARTUP_TIMEOUT, create_new_sites, wait_for_leaders, wait_for_nodes};
 use crate::settings::{Settings, SettingsRequest};
 use crate::state::{ClusterSummary, STATE_FILE_NAME, State, get_log_path, get_mount_point, lock_directory};
 use crate::wan::{Request, send_request};
@@ -88,6 +88,7 @@ impl Launcher<'_> {
         let nodes: Vec<_> = layout.list_sites().flat_map(|site| self.state.list_nodes(site)).collect();
         tracing::info!(target: "progress", "starting {} nodes", nodes.len());
         let startups = self.spawn_nodes(&nodes)?;
+        create_new_sites(&cluster, &startups)?;
         // Until every replica votes, the cluster does not tolerate the loss of a node.
         wait_for_nodes(&cluster, &startups, |status| status.consensus.groups.iter().all(|group| group.is_voter))?;
         import_added_sites(&cluster)?;

@@ -9,7 +9,7 @@ use futures_util::stream::{self, StreamExt, TryStreamExt};
 use pandofs_cluster_config::ClusterDirectory;
 use pandofs_progress::get_site_progress;
 use pandofs_runtime_host::{Identity, run_with_router};
-use pandofs_server::{NodeStatus, get_node_status};
+use pandofs_server::{NodeStatus, SiteSurvey, create_site, get_node_status, survey_site};
 use pandofs_store::wait_for_verification;
 use pandofs_transport::NodeId;
 
@@ -43,6 +43,31 @@ pub fn wait_for_nodes(
             Ok(())
         };
         stream::iter(startups).map(&wait_for_node).buffer_unordered(CONCURRENT_QUERY_COUNT).try_collect().await
+    })?
+}
+
+/// Creates the sites that have never been created. Fails if another founding site is empty.
+pub fn create_new_sites(cluster: &ClusterDirectory, startups: &[(NodeId, Startup)]) -> Result<()> {
+    wait_for_nodes(cluster, startups, |_| true)?;
+    let layout = cluster.get_layout();
+    run_with_router(cluster, Identity::Administrator, async |router| {
+        let create_if_new = async |site| {
+            let name = layout.get_site_name(site);
+            if cluster.get_creation_permit_path(site).exists() {
+                // In this order an interrupted start can be repeated. No mount uses the site in between.
+                let is_created = create_site(&router, site, STARTUP_TIMEOUT).await;
+                ensure!(is_created, "{name} has not started after {STARTUP_TIMEOUT:?}");
+                return Ok(cluster.consume_creation_permit(site)?);
+            }
+            let is_empty = survey_site(&router, site, Duration::ZERO).await == SiteSurvey::Empty;
+            ensure!(
+                !is_empty,
+                "all nodes of {name} were wiped, and a site is created only once; use another directory"
+            );
+            Ok(())
+        };
+        let sites = layout.list_sites().filter(|&site| !layout.is_added_site(site));
+        join_all(sites.map(create_if_new)).await.into_iter().collect()
     })?
 }
 

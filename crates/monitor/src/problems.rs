@@ -3,7 +3,7 @@
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
-use pandofs_server::DiskRole;
+use pandofs_server::{DiskRole, NodeStatus};
 use pandofs_transport::{NodeState as Membership, ShardId};
 use serde::Serialize;
 
@@ -175,6 +175,14 @@ fn list_site_problems(site: &SiteReport, now: f64) -> Vec<Problem> {
             site.name
         );
         return vec![create_problem(Unavailable, description, &action)];
+    }
+    if site.nodes.iter().all(|node| node.status.as_ref().is_some_and(NodeStatus::is_empty)) && !site.healthy {
+        let action = format!(
+            "If {0} is new, run `pandofs site create --cluster DIR {0}`. If it has lost its data, run \
+             `pandofs site retire --cluster DIR {0}`, and add the site under a new name.",
+            site.name
+        );
+        return vec![create_problem(Unavailable, "all its nodes are empty, so it serves no calls".into(), &action)];
     }
     let mut problems = Vec::new();
     if let Some(shards) = format_shards(&site.unavailable_shards) {

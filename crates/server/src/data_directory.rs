@@ -4,7 +4,6 @@
 //! |---|---|
 //! | `lock` | Empty; locked by the running process |
 //! | `identity.toml` | `format_version`, `cluster_id`, `node_name` and the `layout` at the last start |
-//! | `emptied` | Empty; exists if the node has had another log before this one |
 //! | `revocations.crl` | The newest revocation list that the node has learned, if any |
 //! | `log/`, `metadata/` | The Raft log and the engine of the first metadata event loop |
 //! | `log-N/`, `metadata-N/` | Those of each further loop |
@@ -15,20 +14,20 @@
 
 use std::fs::{self, TryLockError};
 use std::io;
+use std::os::unix::fs::{MetadataExt, chown};
 use std::path::{Path, PathBuf};
 
+use pandofs_cluster_config::{ClusterDirectory, get_first_cluster_id};
 use pandofs_runtime::disk::Disk;
-use pandofs_runtime_host::HostDisk;
-use pandofs_transport::{Layout, Plane};
+use pandofs_runtime_host::{HostDisk, HostError};
+use pandofs_transport::{Layout, NodeId, Plane};
 use serde::{Deserialize, Serialize};
 
 use crate::ServerError;
-use crate::first_start::create_empty_file;
 
 const FORMAT_VERSION: u32 = 4;
 const LOCK_FILE_NAME: &str = "lock";
 const IDENTITY_FILE_NAME: &str = "identity.toml";
-const EMPTIED_FILE_NAME: &str = "emptied";
 const TEMPORARY_FILE_NAME: &str = "identity.toml.new";
 
 #[derive(Serialize, Deserialize)]
@@ -43,6 +42,39 @@ pub(crate) struct NodeIdentity {
     pub cluster_id: String,
     pub node_name: String,
     pub layout: Layout,
+}
+
+impl NodeIdentity {
+    pub fn load(cluster: &ClusterDirectory, node: NodeId) -> Result<Self, ServerError> {
+        Ok(Self {
+            cluster_id: cluster.load_cluster_id().map_err(HostError::from)?,
+            node_name: cluster.get_node_name(node).into(),
+            layout: cluster.get_layout().clone(),
+        })
+    }
+}
+
+/// Makes the data directory of the stopped `node`, which is from a backup, belong to the restored `cluster`.
+pub fn adopt_data_directory(cluster: &ClusterDirectory, node: NodeId) -> Result<(), ServerError> {
+    let (path, identity) = (cluster.get_data_directory(node), NodeIdentity::load(cluster, node)?);
+    let refuse = |reason: String| ServerError::DataDirectory { path: path.clone(), reason };
+    let (first_id, identity_path) = (get_first_cluster_id(&identity.cluster_id), path.join(IDENTITY_FILE_NAME));
+    if first_id == identity.cluster_id {
+        return Err(refuse(format!("{:?} is not from `pandofs restore cluster`", cluster.get_path())));
+    }
+    let text = fs::read_to_string(&identity_path).map_err(attach_path(&identity_path))?;
+    let stored_id = parse_identity(&text).map_err(refuse)?.identity.cluster_id;
+    if get_first_cluster_id(&stored_id) != first_id {
+        return Err(refuse(format!("it belongs to cluster {stored_id}, not {first_id}")));
+    }
+    let owner = fs::metadata(&identity_path).map_err(attach_path(&identity_path))?;
+    let _directory = DataDirectory::open(&path, &NodeIdentity { cluster_id: stored_id, ..identity.clone() })?;
+    cluster.remove_foreign_revocation_file(&path).map_err(HostError::from)?;
+    HostDisk::open(&path).and_then(|disk| write_identity(&*disk, &identity)).map_err(attach_path(&identity_path))?;
+    // Root can run this for a node that runs as another user.
+    [identity_path, path.join(LOCK_FILE_NAME)]
+        .iter()
+        .try_for_each(|path| chown(path, Some(owner.uid()), None).map_err(attach_path(path)))
 }
 
 /// Exclusive access to a data directory that belongs to this node.
@@ -87,16 +119,6 @@ impl DataDirectory {
         names.map(|name| self.path.join(format!("{name}{suffix}")))
     }
 
-    /// Creates the directory of the first log, and returns whether the node has ever lost one.
-    pub fn prepare_log(&self, has_started_before: bool) -> Result<bool, ServerError> {
-        let [log_path, _] = self.get_loop_paths(Plane::Metadata, 0);
-        if has_started_before && !log_path.exists() {
-            create_empty_file(&self.path, EMPTIED_FILE_NAME).map_err(attach_path(&self.path))?;
-        }
-        HostDisk::open(&log_path).map_err(attach_path(&log_path))?;
-        Ok(self.path.join(EMPTIED_FILE_NAME).exists())
-    }
-
     fn has_data(&self) -> bool {
         [Plane::Metadata, Plane::Data]
             .into_iter()
@@ -119,9 +141,7 @@ fn write_identity(disk: &dyn Disk, identity: &NodeIdentity) -> io::Result<()> {
     disk.sync_directory()
 }
 
-/// Returns whether `text` is current: it can have an older version, or lack added sites. The error is the reason for which
-/// the directory cannot be used.
-fn check_identity(text: &str, expected: &NodeIdentity) -> Result<bool, String> {
+fn parse_identity(text: &str) -> Result<IdentityFile<NodeIdentity>, String> {
     let format_error = |error: toml::de::Error| format!("{IDENTITY_FILE_NAME} is invalid: {}", error.message());
     let IdentityFile::<toml::Table> { format_version, identity } = toml::from_str(text).map_err(format_error)?;
     if !(1..=FORMAT_VERSION).contains(&format_version) {
@@ -129,7 +149,13 @@ fn check_identity(text: &str, expected: &NodeIdentity) -> Result<bool, String> {
             "it has format version {format_version}, but this program reads only 1 to {FORMAT_VERSION}"
         ));
     }
-    let stored: NodeIdentity = identity.try_into().map_err(format_error)?;
+    Ok(IdentityFile { format_version, identity: identity.try_into().map_err(format_error)? })
+}
+
+/// Returns whether `text` is current: it can have an older version, or lack added sites. The error is the reason for which
+/// the directory cannot be used.
+fn check_identity(text: &str, expected: &NodeIdentity) -> Result<bool, String> {
+    let IdentityFile { format_version, identity: stored } = parse_identity(text)?;
     if stored.cluster_id != expected.cluster_id {
         Err(format!("it belongs to cluster {}, not {}", stored.cluster_id, expected.cluster_id))
     } else if stored.node_name != expected.node_name {
@@ -165,21 +191,6 @@ mod tests {
         assert_refused(&path, &identity, "another process");
         drop(directory);
         DataDirectory::open(&path, &identity).unwrap();
-    }
-
-    #[test]
-    fn a_lost_log_is_remembered_across_starts() {
-        let (root, identity) = (tempfile::tempdir().unwrap(), create_identity());
-        let path = root.path().join("data");
-        let start_node = |identity| {
-            let directory = DataDirectory::open(&path, identity).unwrap();
-            crate::first_start::record_start(root.path(), identity, &directory).unwrap()
-        };
-        assert_eq!([start_node(&identity), start_node(&identity)], [false, false]);
-        fs::remove_dir_all(&path).unwrap();
-        assert_eq!([start_node(&identity), start_node(&identity)], [true, true]);
-        fs::remove_dir_all(&path).unwrap();
-        assert!(!start_node(&NodeIdentity { cluster_id: "second".into(), ..create_identity() }));
     }
 
     #[test]

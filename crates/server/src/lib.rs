@@ -9,8 +9,6 @@ mod balancer;
 #[cfg(feature = "production")]
 mod data_directory;
 mod disk_health;
-#[cfg(feature = "production")]
-mod first_start;
 mod founding;
 mod planes;
 #[cfg(feature = "production")]
@@ -28,7 +26,10 @@ use std::path::PathBuf;
 
 pub use accepted_loss::{AcceptedLoss, accept_loss};
 pub use balancer::BalancerOptions;
+#[cfg(feature = "production")]
+pub use data_directory::adopt_data_directory;
 pub use disk_health::{DiskHealth, DiskMonitor, DiskRole};
+pub use founding::{SiteSurvey, create_site, survey_site};
 pub use pandofs_chunks::ChunkStatus;
 use pandofs_consensus::ConsensusError;
 pub use pandofs_consensus::{ConsensusStatus, GroupStatus};

@@ -39,8 +39,6 @@ pub struct NodeOptions {
     pub balancer: BalancerOptions,
     pub store: StoreOptions,
     pub namespace: NamespaceOptions,
-    /// Whether the node has known a node of its site that its cluster file lacks.
-    pub is_cluster_file_outdated: bool,
 }
 
 /// The tables in the engine of one event loop.
@@ -69,7 +67,7 @@ pub fn start_metadata_loop(resources: LoopResources, options: NodeOptions) -> Re
     let site = address.node.site;
     let router = ShardRouter::new(runtime.clone(), network.clone(), layout.clone());
     let consensus = Consensus::open(router.clone(), address, disk.clone(), database.clone(), options.consensus)?;
-    runtime.spawn(guard_founding(router.clone(), site, consensus.clone(), options.is_cluster_file_outdated));
+    runtime.spawn(guard_founding(router.clone(), site, consensus.clone()));
     let store_options = StoreOptions { is_added_site: layout.is_added_site(site), ..options.store };
     let store = Store::new(router.clone(), site, &database, consensus.clone(), store_options);
     let chunks = ChunkClient::new(runtime, network, layout, site, ChunkOptions::default());

@@ -19,11 +19,10 @@ use pandofs_runtime::codec::encode;
 use pandofs_runtime::counters::read_counters;
 use pandofs_runtime_host::{HostDisk, HostError, HostNetwork, LoopQueues, run_on_runtime, serve_revocations};
 use pandofs_storage::{LsmEngine, LsmOptions};
-use pandofs_transport::{LoopAddress, Membership, NodeId, Plane, Request, Role, Service};
+use pandofs_transport::{LoopAddress, NodeId, Plane, Request, Role, Service};
 use tokio::sync::{Barrier, SetOnce};
 
 use crate::data_directory::{DataDirectory, NodeIdentity, attach_path};
-use crate::first_start::{AddedNodeRecords, record_start};
 use crate::planes::create_engine_options;
 use crate::shutdown::shut_down_on_sigterm;
 use crate::{DiskMonitor, DiskRole, LoopResources, NodeOptions, ServerError, start_data_plane, start_metadata_loop};
@@ -34,21 +33,13 @@ const STACK_BYTES: usize = 8 << 20;
 /// Runs `node` until one of its event loops fails. Succeeds after SIGTERM.
 pub fn run_node(cluster: &ClusterDirectory, node: NodeId) -> Result<(), ServerError> {
     cluster.get_credential_files(Role::Node(node)).check_certificate().map_err(HostError::from)?;
-    let identity = NodeIdentity {
-        cluster_id: cluster.load_cluster_id().map_err(HostError::from)?,
-        node_name: cluster.get_node_name(node).into(),
-        layout: cluster.get_layout().clone(),
-    };
-    let directory = DataDirectory::open(&cluster.get_data_directory(node), &identity)?;
-    let is_emptied = record_start(cluster.get_path(), &identity, &directory)?;
+    let directory = DataDirectory::open(&cluster.get_data_directory(node), &NodeIdentity::load(cluster, node)?)?;
     cluster.load_revocation_file(&cluster.get_data_directory(node)).map_err(HostError::from)?;
     let metadata_loop_count = cluster.get_layout().event_loop_count;
     let host = NodeHost {
         cluster,
         node,
-        identity,
         directory,
-        is_emptied,
         disk_monitor: Arc::default(),
         data_plane_started: Barrier::new(usize::from(metadata_loop_count) + 1),
         handover_ended: Barrier::new(metadata_loop_count.into()),
@@ -71,9 +62,7 @@ pub fn run_node(cluster: &ClusterDirectory, node: NodeId) -> Result<(), ServerEr
 struct NodeHost<'a> {
     cluster: &'a ClusterDirectory,
     node: NodeId,
-    identity: NodeIdentity,
     directory: DataDirectory,
-    is_emptied: bool,
     disk_monitor: Arc<DiskMonitor>,
     data_plane_started: Barrier,
     handover_ended: Barrier,
@@ -143,19 +132,12 @@ impl NodeHost<'_> {
         self.data_plane_started.wait().await;
         let is_first_loop = queues.loop_index == 0;
         let resources = self.open_resources(runtime.clone(), Plane::Metadata, queues).await?;
-        let (site, added_nodes) = (self.node.site, AddedNodeRecords::new(self.cluster.get_path(), &self.identity));
-        let listed_node_count = self.cluster.get_config().list_nodes().filter(|(node, _)| node.site == site).count();
-        let is_cluster_file_outdated = added_nodes.contains(listed_node_count);
         if is_first_loop {
-            let membership = Membership::new(runtime.clone(), resources.network.clone(), resources.layout.clone());
-            let first_added_index = resources.layout.list_nodes(site).count();
-            runtime.spawn(added_nodes.follow_maps(runtime.clone(), membership, site, first_added_index));
             serve_revocations(runtime.clone(), resources.network.clone(), self.cluster, self.node);
             let report_counters = |Request { responder, .. }| responder(Ok(encode(&read_counters())));
             resources.network.register_handler(Service::Counters, Rc::new(report_counters));
         }
-        let mut options = NodeOptions { is_cluster_file_outdated, ..create_loop_options(self.cluster.get_config()) };
-        options.store.is_emptied_node = self.is_emptied;
+        let options = create_loop_options(self.cluster.get_config());
         let consensus = start_metadata_loop(resources, options)?;
         if is_first_loop {
             tracing::info!(node = self.cluster.get_node_name(self.node), "node started");

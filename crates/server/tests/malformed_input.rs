@@ -218,7 +218,6 @@ fn a_client_reaches_only_the_client_services() {
         Service::Namespace,
         Service::Chunk,
         Service::SiteMap,
-        Service::ListedNodeCount,
         Service::Leadership,
         Service::Revocation,
         Service::Forward,

@@ -8,9 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 use std::time::Duration;
 
-use bytes::Bytes;
 use futures_util::StreamExt;
-use futures_util::future::join_all;
 use futures_util::stream::FuturesUnordered;
 use pandofs_runtime::SharedRuntime;
 use pandofs_runtime::codec::{decode, encode};
@@ -19,12 +17,11 @@ use tokio::sync::Notify;
 
 use crate::map_polling::{PollState, poll_map};
 use crate::{
-    CallError, Layout, LoopAddress, NodeAddresses, NodeId, REPLICA_COUNT, Request, RouteError, Service, ShardId,
-    ShardRouter, SharedNetwork, SiteId, SiteMap,
+    CallError, Layout, LoopAddress, NodeAddresses, NodeId, Request, RouteError, Service, ShardId, ShardRouter,
+    SharedNetwork, SiteId, SiteMap,
 };
 
 const FETCH_TIMEOUT: Duration = Duration::from_secs(2);
-const SEARCH_INTERVAL: Duration = Duration::from_millis(500);
 const CHANGE_ATTEMPT_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// The state that all [`Membership`] handles of one network share.
@@ -137,36 +134,6 @@ impl Membership {
         }
     }
 
-    /// Returns when the known map of `site` lacks too few nodes of the cluster file to form a site. Until then, those can
-    /// have replaced all nodes of the map, which can have been emptied and have founded the site again. They cannot have
-    /// done so with a file that lists those nodes, so it also returns if a majority of the topology replicas have one.
-    pub async fn wait_for_listed_nodes(&self, site: SiteId) {
-        while self.list_unmapped_nodes(site).len() >= REPLICA_COUNT {
-            let newer_map = self.wait_for_newer_map(site, self.peek_map(site).version);
-            if self.runtime.run_with_timeout(SEARCH_INTERVAL, newer_map).await.is_err() {
-                self.list_sources(site).into_iter().for_each(|node| self.request_map(node.into()));
-                if self.is_cluster_file_confirmed(site).await {
-                    return;
-                }
-            }
-        }
-    }
-
-    async fn is_cluster_file_confirmed(&self, site: SiteId) -> bool {
-        let ask_replica = |index| {
-            self.network.call(NodeId { site, index }.into(), Service::ListedNodeCount, Bytes::new(), SEARCH_INTERVAL)
-        };
-        let replies =
-            join_all(self.peek_map(site).get_placement(ShardId::TOPOLOGY).list_voters().map(ask_replica)).await;
-        let counts = replies.iter().flatten().filter_map(|payload| decode::<usize>(payload).ok());
-        counts.filter(|&count| self.count_listed_nodes(site).saturating_sub(count) < REPLICA_COUNT).count()
-            > REPLICA_COUNT / 2
-    }
-
-    fn count_listed_nodes(&self, site: SiteId) -> usize {
-        self.network.get_map_cache().listed_nodes.borrow().iter().filter(|node| node.site == site).count()
-    }
-
     /// Asks all nodes of `site`, and returns the newest known map when a majority has answered, or no more will.
     pub async fn refresh_map(&self, site: SiteId) -> Rc<SiteMap> {
         let fetches: FuturesUnordered<_> =
@@ -262,12 +229,6 @@ impl Membership {
             responder(reply.ok_or(CallError::Rejected));
         };
         self.network.register_handler(Service::SiteMap, Rc::new(handler));
-        // Only the file with which this process has started has guarded a founding.
-        let count = encode(&self.count_listed_nodes(site));
-        self.network.register_handler(
-            Service::ListedNodeCount,
-            Rc::new(move |request: Request| (request.responder)(Ok(count.clone()))),
-        );
     }
 
     /// Returns whether `source` has answered.

@@ -71,8 +71,8 @@ pub enum Service {
     History,
     /// A call of [`Self::Chunk`] that the receiver passes on to another node of its site, with the rights of a client.
     ChunkForward,
-    /// The reply is the number of nodes that the receiver's cluster file lists for its site.
-    ListedNodeCount,
+    /// Permits an empty replica of the topology shard to found its site.
+    SiteCreation,
     /// Raw rows as of an earlier timestamp, and their retention.
     RowHistory,
 }
@@ -94,10 +94,10 @@ impl Service {
     pub fn is_allowed_for(self, role: Role) -> bool {
         match self {
             Self::Namespace | Self::Chunk | Self::Progress | Self::SiteMap | Self::Leadership => true,
-            Self::Forward | Self::ChunkForward | Self::ListedNodeCount => true,
+            Self::Forward | Self::ChunkForward => true,
             // A list carries the signature of the authority.
             Self::Revocation => true,
-            Self::Retirement | Self::Import | Self::LossAcceptance => role == Role::Administrator,
+            Self::Retirement | Self::Import | Self::LossAcceptance | Self::SiteCreation => role == Role::Administrator,
             Self::AttachmentEpoch | Self::ChunkTransfer => matches!(role, Role::Node(_)),
             Self::Snapshot
             | Self::Counters

@@ -216,10 +216,9 @@ fn an_empty_disk_is_not_a_mass_delete() {
 
         sites.cluster.layout.list_nodes(P).for_each(|node| sites.cluster.wipe_and_restart_node(node));
         let client = Client::new(sites.cluster.create_client_router(P, true), P, pandofs_client::Credentials::ROOT);
-        // A site cannot tell a lost disk from its first start until it hears from another site.
-        let _ = client.write_file(b"early", b"3").await;
+        assert!(client.write_file(b"early", b"3").await.is_err());
         sites.simulation.sleep(COLLECTION_TIME).await;
-        assert_eq!(client.write_file(b"late", b"4").await, Err(NamespaceError::SiteRefused.into()));
+        assert!(matches!(client.write_file(b"late", b"4").await, Err(pandofs_client::Error::Unavailable { .. })));
         assert_eq!(sites.read_tree(Q).await, expected);
     });
 }

@@ -193,6 +193,11 @@ impl Consensus {
         self.node.borrow().groups.iter().any(|group| group.shard == shard && group.has_founded)
     }
 
+    /// The version of the last site map that this node's replica of the topology shard has applied.
+    pub fn find_committed_map_version(&self) -> Option<u64> {
+        Some(self.node.borrow_mut().find_group(ShardId::TOPOLOGY)?.load_map().map_or(0, |map| map.version))
+    }
+
     /// A number that rises with each accepted loss of `shard`, if this node's replica has all that its rank has acknowledged.
     pub fn find_intact_epoch(&self, shard: ShardId) -> Option<u64> {
         self.node.borrow().groups.iter().find(|group| group.shard == shard)?.find_intact_epoch()

@@ -255,7 +255,7 @@ fn duplicate_of_a_request_whose_session_has_expired_is_refused() {
         assert_collected(&cluster).await;
         let rows = list_rows(&cluster, SiteId(0)).await;
         assert!(rows.iter().all(|(key, _)| key[0] != SESSION_TAG));
-        assert!(rows.len() <= 6 * cluster.layout.list_shards().count(), "{rows:?}");
+        assert!(rows.len() <= 7 * cluster.layout.list_shards().count(), "{rows:?}");
         assert_eq!(session.send_request(shard, &request).await, Response::Error(Error::RequestExpired));
         session.create_file(Inode::ROOT, "f", "").await.unwrap();
     });

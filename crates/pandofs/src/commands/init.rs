@@ -39,7 +39,7 @@ impl InitCommand {
         let cluster = ClusterDirectory::initialize_from_file(&self.cluster, &self.cluster_file)?;
         let node_count: usize = cluster.get_layout().sites.iter().map(|site| site.node_names.len()).sum();
         print_line(format_args!(
-            "Created {:?}. Run `pandofs certificate export` for each of its {node_count} nodes.",
+            "Created {:?}. Run `pandofs certificate export` for each of its {node_count} nodes, start them, and run `pandofs site create`.",
             self.cluster
         ))
     }

@@ -7,6 +7,7 @@ mod bench_costs;
 mod bench_report;
 mod certificate;
 mod conflicts;
+mod create_site;
 mod dev;
 mod documentation;
 mod fsck;
@@ -16,6 +17,7 @@ mod monitor;
 mod mount;
 mod node;
 mod ok_to_stop;
+mod restore;
 mod resume_site;
 mod retire;
 mod revoke;
@@ -47,6 +49,8 @@ pub enum Command {
     Site(site::SiteCommand),
     #[command(subcommand)]
     Certificate(certificate::CertificateCommand),
+    #[command(subcommand)]
+    Restore(restore::RestoreCommand),
     Fsck(fsck::FsckCommand),
     #[command(subcommand)]
     Bench(bench::BenchCommand),
@@ -69,6 +73,7 @@ impl Command {
             Self::Node(command) => command.run(),
             Self::Site(command) => command.run(),
             Self::Certificate(command) => command.run(),
+            Self::Restore(command) => command.run(),
             Self::Fsck(command) => command.run(),
             Self::Bench(command) => command.run(),
             Self::Completions(command) => command.run(),

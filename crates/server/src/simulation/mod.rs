@@ -105,9 +105,11 @@ impl SimulatedCluster {
         });
         let nodes = cluster.layout.list_sites().flat_map(|site| cluster.layout.list_nodes(site));
         nodes.for_each(|node| cluster.wipe_and_restart_node(node));
+        let sites = cluster.layout.list_sites().filter(|&site| !cluster.layout.is_added_site(site));
+        let creations = sites.clone().map(|site| crate::create_site(&cluster.administrator, site, RECOVERY_TIMEOUT));
+        assert!(!join_all(creations).await.contains(&false), "a site has not started");
         cluster.wait_for_voters().await;
         cluster.wait_for_leaders().await;
-        let sites = cluster.layout.list_sites().filter(|&site| !cluster.layout.is_added_site(site));
         // No peer answers a single site before an import.
         if sites.clone().count() > 1 {
             wait_for_verification(&cluster.administrator, sites).await;
@@ -220,8 +222,10 @@ impl SimulatedCluster {
                 started_loops.borrow_mut().insert(node, loops.iter().map(Rc::downgrade).collect());
                 Ok(select_all(loops.iter().map(|consensus| Box::pin(consensus.wait_for_failure()))).await.0)
             };
+            let has_disk_fault =
+                || is_log_corrupted || own_storage.list_disks().iter().any(|disk| disk.are_syncs_failing());
             match result.await {
-                Err(error) if !is_storage_full(&error) && !is_log_corrupted => panic!("{node:?} cannot start: {error}"),
+                Err(error) if !is_storage_full(&error) && !has_disk_fault() => panic!("{node:?} cannot start: {error}"),
                 _ => own_process.kill(),
             }
         });

@@ -63,8 +63,6 @@ pub(crate) struct Directive {
     pub audits: Audits,
     /// The first timestamp of each shard's leader, indexed by shard.
     pub term_starts: Vec<u64>,
-    /// The greatest one of all shards.
-    pub counter_limit: u64,
     pub should_trim: bool,
     /// Indexed by site.
     pub peer_merged: Vec<VersionVector>,
@@ -93,7 +91,6 @@ pub(crate) struct ShardReport {
     pub commits: CommitReport,
     pub pending_audit: Option<Audit>,
     pub term_start: u64,
-    pub counter_limit: u64,
     pub received: VersionVector,
     pub complete: VersionVector,
     pub fetches: FetchReport,
@@ -179,9 +176,7 @@ impl Merges {
                         .map(drop)
                 };
                 leader.run_audits(&directive.audits.requested, send_decisions).await?;
-                leader
-                    .check_receipts(&directive.term_starts, async |receipt| self.find_loss(receipt, &directive).await)
-                    .await?;
+                leader.check_receipts(&directive.term_starts, async |receipt| self.find_loss(receipt).await).await?;
                 let commits = self.shards.check_rollback(&leader, &directive).await?;
                 let get_order = |directive: &Directive| (directive.epoch.0, directive.poll_number);
                 let is_newest = get_order(&directive) > get_order(&leader.streams.directive.borrow());
@@ -212,11 +207,7 @@ impl Merges {
         })
     }
 
-    /// A site without peers continues with whatever it has.
-    async fn find_loss(&self, receipt: CommitReceipt, directive: &Directive) -> Result<bool, StoreError> {
-        if !self.shards.has_active_peers(directive) {
-            return Ok(false);
-        }
+    async fn find_loss(&self, receipt: CommitReceipt) -> Result<bool, StoreError> {
         let reply = self.call_shard(receipt.shard, CoordinatorRequest::VerifyReceipt(receipt), AUDIT_CALL_TIMEOUT);
         reply.await.map(|reply| matches!(reply, CoordinatorReply::IsCommitLost(true)))
     }
@@ -271,7 +262,6 @@ impl Merges {
         let mut report = ShardReport {
             published: self.shards.get_replica(leader.shard).borrow().marks.published,
             watermark: leader.streams.get_log(self.shards.site).available.get(),
-            counter_limit: self.shards.get_replica(leader.shard).borrow().state.counter_limit,
             needs_maintenance: self.shards.get_application().needs_maintenance(leader.shard),
             demand: leader.admission.take_demand(now),
             is_checkpoint_overdue: self.shards.consensus.is_checkpoint_overdue(),

@@ -6,7 +6,7 @@
 //! The result stays in memory, where no backup restores it, so it outlasts failovers and rolling restarts only as a copy. It
 //! holds for one history, so a topology replica copies it only once it has that log, and the other shards take it from the polls.
 //!
-//! While a process runs that has founded the site with three replicas on their first disks, a site with which no answering one has
+//! While a process runs that has founded the site, a site with which no answering one has
 //! ever had contact is not waited for. Later it is, because a backup can be older than any contact.
 
 use std::cell::{Cell, RefCell};
@@ -46,7 +46,6 @@ const CONTACT_TIMESTAMP: u64 = 1;
 pub(crate) struct Verification {
     /// The last epoch of the topology shard that is known to be verified. An accepted loss starts another history.
     epoch: Cell<Option<u64>>,
-    is_founder: Cell<bool>,
 }
 
 impl Verification {
@@ -63,14 +62,12 @@ enum Request {
     Accept,
     /// The position of `target` in the log of `origin`. Another site passes the request on. Confirmed if the shard serves calls.
     GetPosition { origin: SiteId, target: SiteId },
-    /// Whether the shard's own log has all that `peer` has of it.
-    Compare { peer: SiteId, position: StreamPosition },
-    /// For any replica of the topology shard: whether its process has seen that group start from disks that are new, not emptied.
+    /// Whether the shard's own log has all that `peer` has of it, and the site's map has reached `map_version`.
+    Compare { peer: SiteId, position: StreamPosition, map_version: u64 },
+    /// For any replica of the topology shard: whether its process has seen that group start from empty logs.
     IsFounder,
     /// For any replica of the topology shard.
     IsEpochVerified(u64),
-    /// For any replica of the topology shard: whether its node has no record of an earlier log.
-    IsOnFirstDisk,
 }
 
 #[derive(Default, Serialize, Deserialize)]
@@ -81,6 +78,8 @@ struct Reply {
     known_sites: Vec<SiteId>,
     /// In the cluster file of the node that has `position`.
     site_count: usize,
+    /// Of the asking site, as that node knows it.
+    map_version: u64,
 }
 
 #[derive(Default)]
@@ -153,24 +152,10 @@ impl Replication {
         self.verification.raise_epoch(self.find_epoch());
     }
 
-    /// A reinstalled machine looks new, so one emptied replica shows that the site is not.
-    async fn confirm_founding(&self) {
-        if self.shards.consensus.has_founded(ShardId::TOPOLOGY) && !self.verification.is_founder.get() {
-            let (router, site) = (&self.shards.router, self.shards.site);
-            let answers =
-                (0..REPLICA_COUNT).map(|index| ask_replica(router, site, index, Request::IsOnFirstDisk, CALL_TIMEOUT));
-            let are_disks_new = !join_all(answers).await.contains(&false);
-            // A later holder of a rank knows nothing of the time before the founding.
-            let generation = router.membership.get_map(site).get_placement(ShardId::TOPOLOGY).get_generation();
-            self.verification.is_founder.set(are_disks_new && generation == 0);
-        }
-    }
-
     async fn copy_verification(self: Rc<Self>) {
         let runtime = &self.shards.router.runtime;
         loop {
             if let Some(epoch) = self.find_epoch().filter(|_| !self.is_verified()) {
-                self.confirm_founding().await;
                 let confirmation = self.poll_own_replicas(Request::IsEpochVerified(epoch));
                 let result = runtime.run_with_timeout(CALL_TIMEOUT, confirmation).await;
                 self.verification.raise_epoch(result.ok().map(|()| epoch));
@@ -233,7 +218,7 @@ impl Replication {
                 let reply = router.call_leader::<_, Reply>(receiver, shard, Service::History, request, timeout);
                 Box::pin(reply.inspect_err(move |_| self.measure_round_trip(receiver)))
             };
-            let (Reply { is_confirmed: is_serving, position, known_sites, site_count }, _) =
+            let (Reply { is_confirmed: is_serving, position, known_sites, site_count, map_version }, _) =
                 select_ok(receivers.iter().map(ask_site)).await?;
             // The cluster file can have been restored too, and the site that it lacks cannot be asked.
             if site_count > router.layout.sites.len() {
@@ -247,7 +232,7 @@ impl Replication {
                 return Ok(());
             }
             evidence.borrow_mut().known_sites.extend(known_sites.into_iter().chain([peer]));
-            let request = Request::Compare { peer, position };
+            let request = Request::Compare { peer, position, map_version };
             let reply: Reply = router.call_leader(site, shard, Service::History, &request, CALL_TIMEOUT).await?;
             if reply.is_confirmed { Ok(()) } else { Err(StoreError::SiteRefused) }
         };
@@ -283,8 +268,7 @@ impl Replication {
         let is_confirmed = match request {
             Request::IsVerified => self.is_verified(),
             Request::IsEpochVerified(epoch) => self.verification.epoch.get() == Some(epoch),
-            Request::IsFounder => self.verification.is_founder.get(),
-            Request::IsOnFirstDisk => !self.shards.options.is_emptied_node,
+            Request::IsFounder => self.shards.consensus.has_founded(ShardId::TOPOLOGY),
             Request::Accept if shard == ShardId::TOPOLOGY => {
                 get_leader()?;
                 let is_accepted = !self.gossip.borrow().is_refused(site);
@@ -299,8 +283,10 @@ impl Replication {
                 let reply = self.shards.router.call_leader(target, shard, Service::History, &request, timeout).await;
                 return reply.map_err(|_| RouteError::NoReply);
             }
-            Request::Compare { peer, position } if is_peer(peer) => {
-                self.compare_position(&*get_leader()?, peer, position).await.map_err(|_| RouteError::NoReply)?
+            Request::Compare { peer, position, map_version } if is_peer(peer) => {
+                let leader = get_leader()?;
+                self.compare_map(&leader, map_version).await.map_err(|_| RouteError::NoReply)?
+                    && self.compare_position(&leader, peer, position).await.map_err(|_| RouteError::NoReply)?
             }
             _ => return Err(RouteError::Rejected),
         };
@@ -317,7 +303,22 @@ impl Replication {
             self.shards.get_replica(leader.shard).borrow().state.get_position(origin)
         };
         let site_count = self.shards.router.layout.sites.len();
-        Ok(Reply { is_confirmed, position, known_sites: self.list_known_sites(&leader), site_count })
+        let map_version = self.shards.router.membership.get_map(origin).version;
+        Ok(Reply { is_confirmed, position, known_sites: self.list_known_sites(&leader), site_count, map_version })
+    }
+
+    /// Returns false, and marks the topology shard as rolled back, if it has lost the map with `map_version`. Nothing orders two
+    /// histories of maps, so the nodes that know that map would not follow the site's next ones.
+    async fn compare_map(&self, leader: &Leader, map_version: u64) -> Result<bool, StoreError> {
+        let mut is_lost = false;
+        if leader.shard == ShardId::TOPOLOGY {
+            let check_map = |_: &_| {
+                is_lost = self.shards.consensus.find_committed_map_version().is_some_and(|own| own < map_version);
+                is_lost
+            };
+            self.shards.record_rollback_if(leader, check_map).await?;
+        }
+        Ok(!is_lost)
     }
 
     async fn compare_position(

@@ -397,17 +397,6 @@ impl Leader {
         self.propose(Command::ReserveCounters(start.max(end) + COUNTER_BLOCK)).await
     }
 
-    /// Stores the greatest counter limit of the site, for a shard that loses its own. With `is_first_poll`, skips to it.
-    pub fn follow_counter_limit(&self, site_limit: u64, is_first_poll: bool) {
-        let counters = &mut *self.counters.borrow_mut();
-        if site_limit > counters.end {
-            drop(self.propose_lazily(Command::ReserveCounters(site_limit)));
-        }
-        if is_first_poll {
-            counters.start = counters.start.max(site_limit);
-        }
-    }
-
     /// Ensures that neither this leader nor a later one gives a new transaction a timestamp up to `timestamp`.
     pub async fn fence_timestamp(&self, timestamp: u64) -> Result<(), StoreError> {
         self.clock.observe_timestamp(timestamp);

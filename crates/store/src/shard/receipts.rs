@@ -83,10 +83,9 @@ impl Leader {
 }
 
 impl Shards {
-    /// For all that `shard` has applied. `None` unless this node leads it, and another site can receive its writes.
+    /// For all that `shard` has applied. `None` unless this node leads it.
     pub fn issue_receipt(&self, shard: ShardId) -> Option<CommitReceipt> {
-        let leader =
-            self.get_leader(shard).ok().filter(|leader| self.has_active_peers(&leader.streams.directive.borrow()))?;
+        let leader = self.get_leader(shard).ok()?;
         leader.create_receipt(
             leader.rollback_check.first_timestamp.get(),
             self.get_replica(shard).borrow().marks.committed,

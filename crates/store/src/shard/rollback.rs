@@ -1,5 +1,5 @@
 //! Detects a shard that has lost commits while another shard of its site has not, as after a restore from backups of
-//! different times or an accepted loss. Such a site must exchange nothing: its log and its tables are not causally closed.
+//! different times or an accepted loss. Such a site must accept and exchange nothing: its log and its tables are not causally closed.
 //!
 //! The polls spread each shard's greatest commit timestamp, and every shard stores them all. A leader knows which values
 //! its own shard can have had: those up to the one that it has inherited, and those from the first that it has reported.
@@ -148,7 +148,7 @@ pub(super) async fn record_rollback(leader: &Leader) -> Result<(), StoreError> {
     if !stored.is_rolled_back {
         leader.propose(Command::StoreCommits(CommitRecord { is_rolled_back: true, ..stored })).await?;
         tracing::error!(
-            "{} has lost commits, or depends on a shard that has; other sites refuse this one",
+            "{} has lost commits, or depends on a shard that has; the site is read-only, and other sites refuse it",
             leader.shard
         );
     }
@@ -173,10 +173,6 @@ impl Leader {
 }
 
 impl Shards {
-    pub(crate) fn has_active_peers(&self, directive: &Directive) -> bool {
-        self.list_peer_sites().any(|peer| directive.retirements.get(peer).is_none())
-    }
-
     /// Must precede the first transaction of `leader`.
     pub(crate) fn store_gap(&self, leader: &Leader, replica: &Replica) {
         let gap = find_last_commit(replica) + 1..leader.clock.generate_timestamp();
@@ -200,8 +196,7 @@ impl Shards {
         if is_rolled_back { record_rollback(leader).await } else { Ok(()) }
     }
 
-    /// Compares the shard of `leader` with the vector of `directive`, and stores that. A site without peers continues with
-    /// whatever it has, and skips the counters that a shard may have used before a rollback.
+    /// Compares the shard of `leader` with the vector of `directive`, and stores that.
     pub(crate) async fn check_rollback(
         &self,
         leader: &Leader,
@@ -209,25 +204,18 @@ impl Shards {
     ) -> Result<CommitReport, StoreError> {
         let (check, stored) = (&leader.rollback_check, load_record(&leader.table));
         let Some(commits) = &directive.commits else { return Ok(CommitReport::Stored(stored.commits)) };
-        let has_peers = self.has_active_peers(directive);
         let lost_commits = check.inherited_commit + 1..check.first_reported_commit.get();
         let mut gaps = load_gaps(&leader.table).into_iter().chain([lost_commits]);
         let is_lost = gaps.any(|gap| gap.contains(&commits.get(leader.shard.to_index())));
-        if has_peers && (is_lost || stored.is_rolled_back || check.is_rolled_back.get()) {
+        if is_lost || stored.is_rolled_back || check.is_rolled_back.get() {
             // This fails for a deposed leader, which lacks only the commits of its successor.
             return record_rollback(leader).await.map(|()| CommitReport::RolledBack);
         }
-        if !has_peers {
-            leader.follow_counter_limit(directive.counter_limit, !check.is_intact());
-        }
-        if !has_peers || directive.audits.finished.contains(&leader.get_audit()) {
+        if directive.audits.finished.contains(&leader.get_audit()) {
             check.is_intact.set(true);
         }
-        let record = CommitRecord {
-            commits: if has_peers { commits.clone() } else { Default::default() },
-            is_rolled_back: false,
-        };
-        if directive.should_trim && record != stored && (!has_peers || commits.covers(&stored.commits)) {
+        let record = CommitRecord { commits: commits.clone(), is_rolled_back: false };
+        if directive.should_trim && record != stored && commits.covers(&stored.commits) {
             drop(leader.propose_lazily(Command::StoreCommits(record)));
         }
         let committed = self.get_replica(leader.shard).borrow().marks.committed;

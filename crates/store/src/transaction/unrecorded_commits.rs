@@ -22,9 +22,7 @@ impl TransactionManager {
         for partner in shards.filter(|&shard| shard != leader.shard) {
             loop {
                 leader.runtime.sleep(CHECK_INTERVAL).await;
-                if due > recorded.max(leader.load_recorded_commit())
-                    && self.shards.has_active_peers(&leader.streams.directive.borrow())
-                {
+                if due > recorded.max(leader.load_recorded_commit()) {
                     let Ok(timestamp) = self.commit_empty_transaction(&leader, partner).await else { break };
                     recorded = timestamp;
                 }

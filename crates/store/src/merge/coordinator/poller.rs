@@ -168,7 +168,6 @@ impl Poller {
         let commits = combine_reports(directive.commits.clone(), reports.iter().map(|report| &report.commits));
         self.directive.borrow_mut().commits = Some(commits);
         self.directive.borrow_mut().term_starts = reports.iter().map(|report| report.term_start).collect();
-        self.directive.borrow_mut().counter_limit = reports.iter().map(|report| report.counter_limit).max()?;
         let site_watermark = &mut self.directive.borrow_mut().site_watermark;
         *site_watermark = reports.iter().map(|report| report.watermark).min()?.max(*site_watermark);
         let restored_sites = BTreeSet::from_iter(reports.iter().flat_map(|report| &report.restored_sites).copied());

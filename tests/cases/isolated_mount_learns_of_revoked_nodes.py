@@ -1,12 +1,13 @@
 #!/usr/bin/env python3
 """munich is stopped, and its node certificates are revoked at austin. Its nodes and a new mount then start from cluster
 directories that were exported before. munich is cut off. Control: the mount's directory is exported afterwards.
-Right outcome: the mount refuses the nodes."""
+Right outcome: the mount refuses the nodes once the partition has ended, or from the start in the control. Before that, nothing
+that it reaches shows the revocation."""
 
 import subprocess
 from pathlib import Path
 
-from common import BINARY, IS_CONTROL, Cluster, Result, run_case, run_command
+from common import BINARY, IS_CONTROL, Cluster, Result, run_case, run_command, wait_until
 
 NODES = [f"munich-{index}" for index in range(3)]
 
@@ -29,7 +30,12 @@ def check_mount(work_directory: Path) -> Result:
     options = "--cluster", work_directory / "client", "--log-file", work_directory / "mount.log"
     result = run_command(BINARY, "mount", *options, "--site", "munich", mount, check=False)
     is_usable = result.returncode == 0 and run_command("touch", mount / "file", check=False).returncode == 0
-    return Result(not is_usable, f"is_usable={is_usable}")
+    if IS_CONTROL:
+        return Result(not is_usable, f"{is_usable=}")
+    assert is_usable, "a site that is cut off must serve calls"
+    cluster.run_dev("heal")
+    is_refused = wait_until(lambda: run_command("ls", mount, check=False).returncode != 0, 60)
+    return Result(is_refused and run_command("touch", mount / "later", check=False).returncode != 0, f"{is_refused=}")
 
 
 run_case(check_mount)

@@ -1,5 +1,6 @@
 #!/usr/bin/env python3
-"""Like restored_shard_loses_last_second, but another mount saves the result, and makes no further change."""
+"""Like restored_shard_loses_last_second, but another mount saves the result, and is idle until after the restore.
+Right outcome: its next change, which carries the only trace of the lost write, gets austin refused."""
 
 from common import run_case
 from restored_shard_ships_effect_without_cause import check_restored_shard

@@ -44,12 +44,37 @@ fn measure_visibility(seed: u64, site: SiteId) -> Duration {
 }
 
 #[test]
-#[ignore = "open bug: a file can take 0.8 s to become visible; see docs/known-issues.md"]
 fn a_handover_delays_a_stream_by_about_one_round_trip() {
     for seed in select_seeds(0..4) {
         for site in [SiteId(0), SiteId(1)] {
             let delay = measure_visibility(seed, site);
             assert!(delay < 3 * ROUND_TRIP, "a file became visible after {delay:?}");
         }
+    }
+}
+
+/// A merge is such a transaction too, and all later merges wait for its outcome.
+#[test]
+fn a_transaction_that_meets_a_handover_is_resolved_by_its_coordinator() {
+    for seed in select_seeds(0..4) {
+        Simulation::run(seed, async |simulation| {
+            let layout = Layout::create_uniform(&["austin"], 3, 1);
+            let cluster = SimulatedCluster::start(simulation, layout, NodeOptions::default()).await;
+            let client = Client::new(cluster.create_client_router(SiteId(0), true), SiteId(0), Credentials::ROOT);
+            let shard = ShardMap::new(&cluster.layout).get_home_shard(Inode::ROOT);
+            let node = cluster.find_leader(SiteId(0), shard).await.unwrap();
+            cluster.kill_node(node);
+            client.create_directory(Inode::ROOT, b"first", 0o755).await.unwrap();
+            cluster.restart_node(node);
+            let measure_call = async |index: u32| {
+                simulation.sleep(index * MILLISECOND).await;
+                let start = simulation.get_time();
+                client.create_directory(Inode::ROOT, index.to_string().as_bytes(), 0o755).await.unwrap();
+                simulation.get_time() - start
+            };
+            let latency = join_all((0..2000).map(measure_call)).await.into_iter().max().unwrap();
+            assert_eq!(cluster.find_leader(SiteId(0), shard).await, Some(node));
+            assert!(latency < 200 * MILLISECOND, "mkdir took {latency:?}");
+        });
     }
 }

@@ -26,6 +26,7 @@ const JOINED_TIMEOUT: Duration = Duration::from_millis(1000);
 /// The same for a job. Normally the next topology leader's first poll aborts it much earlier.
 const JOINED_JOB_TIMEOUT: Duration = Duration::from_secs(10);
 const RECOVERY_DELAY: Duration = Duration::from_millis(400);
+const FIRST_OUTCOME_DELAY: Duration = Duration::from_millis(5);
 
 impl TransactionManager {
     /// Commits on the shards of `branches`. `Aborted` means that the transaction has no effect.
@@ -63,9 +64,24 @@ impl TransactionManager {
         }
         let replies = join_all(branches.into_iter().map(prepare)).await;
         if !replies.iter().all(|reply| *reply == Ok(ParticipantReply::Prepared)) {
-            return self.recover_transaction(&proposal, None).await.map(|()| None);
+            return self.wait_for_outcome(&proposal).await.map(|()| None);
         }
         Ok(Some(proposal))
+    }
+
+    /// Asks the shards until the participants start their own recovery. A shard that changes its leader answers within
+    /// milliseconds, and the others hold the locks of the transaction meanwhile.
+    async fn wait_for_outcome(&self, proposal: &Proposal) -> Result<(), StoreError> {
+        let runtime = &self.shards.router.runtime;
+        let (deadline, mut delay) = (runtime.get_monotonic_time() + RECOVERY_DELAY, FIRST_OUTCOME_DELAY);
+        loop {
+            match self.recover_transaction(proposal, None).await {
+                Err(StoreError::OutcomeUnknown) if runtime.get_monotonic_time() + delay < deadline => {}
+                result => return result,
+            }
+            runtime.sleep(delay).await;
+            delay *= 2;
+        }
     }
 
     /// `participant` is a leader that has found the transaction prepared.

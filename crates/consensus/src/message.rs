@@ -184,6 +184,20 @@ pub enum Body {
     },
     /// The sender's process takes no further part, and waits for an [`Body::EvidenceRequest`] before it exits.
     Stopped,
+    /// Asks the receiver to form no quorum without the sender.
+    ExclusionRequest {
+        round: u64,
+    },
+    ExclusionPromise {
+        round: u64,
+        last: EntryId,
+    },
+    ExclusionWithdrawal {
+        number: u64,
+    },
+    WithdrawalConfirmation {
+        number: u64,
+    },
 }
 
 impl Body {
@@ -223,6 +237,7 @@ impl Message {
                 | Body::VoteReply { is_pre_vote: false, .. }
                 | Body::LastEntryReply { .. }
                 | Body::PredecessorReply { .. }
+                | Body::ExclusionPromise { .. }
         )
     }
 

@@ -31,6 +31,10 @@ pub const QUIET_HEARTBEAT_TICKS: usize = 3;
 const SUSPECT_TICKS: usize = 5;
 /// A peer is unreachable after this long without a message, which is four leases.
 pub const UNREACHABLE_TICKS: usize = 24;
+/// A peer that refuses connections is *absent* after this long without a message.
+const REFUSED_ABSENT_TICKS: usize = 10;
+/// The same for any other peer. It may only be paused, and then continues without a restart.
+const SILENT_ABSENT_TICKS: usize = 100;
 
 #[derive(Default)]
 struct Peer {
@@ -41,6 +45,8 @@ struct Peer {
     was_consulted: bool,
     /// The ticks since the last message of the current session.
     silent_ticks: usize,
+    /// Whether a greeting could not be sent since that message.
+    has_refused: bool,
     is_quiet: bool,
     outbox: Vec<Message>,
     /// Whether the next turn sends a packet even without an urgent message.
@@ -125,7 +131,7 @@ impl Peers {
     pub fn verify_session(&mut self, node_index: u16, session: u64) -> bool {
         let Some(peer) = self.find_peer(node_index) else { return false };
         if peer.session == Some(session) {
-            peer.silent_ticks = 0;
+            (peer.silent_ticks, peer.has_refused) = (0, false);
         } else {
             peer.needs_greeting = true;
         }
@@ -160,6 +166,18 @@ impl Peers {
     /// Unlike [`Self::is_silent`], this ignores a few late packets.
     pub fn is_unreachable(&self, node_index: u16) -> bool {
         self.peers.iter().any(|peer| peer.node_index == node_index && peer.silent_ticks > UNREACHABLE_TICKS)
+    }
+
+    pub fn record_refusal(&mut self, node_index: u16) {
+        if let Some(peer) = self.find_peer(node_index) {
+            peer.has_refused = true;
+        }
+    }
+
+    /// Whether the process of the peer has probably ended. Safety must not depend on this.
+    pub fn is_absent(&self, node_index: u16) -> bool {
+        let get_limit = |peer: &Peer| if peer.has_refused { REFUSED_ABSENT_TICKS } else { SILENT_ABSENT_TICKS };
+        self.peers.iter().any(|peer| peer.node_index == node_index && peer.silent_ticks > get_limit(peer))
     }
 
     /// A peer to greet now. The caller passes the outcome to [`Self::complete_greeting`].

@@ -17,6 +17,7 @@ pub const PROBES: &[(&str, u64)] = &[
     ("consensus.append_hedged", 200),
     ("consensus.checkpoint_recovered", 200),
     ("consensus.damaged_table_rebuilt", 200),
+    ("consensus.exclusion_withdrawn", 200),
     ("consensus.leader_exit_detected", 200),
     ("consensus.leadership_handed_over", 200),
     ("consensus.log_suffix_replaced", 200),

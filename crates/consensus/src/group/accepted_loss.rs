@@ -29,7 +29,8 @@ impl Group {
     pub(super) fn list_awaited_nodes(&self) -> Vec<u16> {
         let is_awaited =
             |&id: &u64| self.is_verification_blocked_by(id) || id != EXTRA_ID && self.is_admission_blocked_by(id);
-        self.list_required_ids().filter(is_awaited).filter_map(|id| self.find_node_index(id)).collect()
+        let awaited_ids = self.list_required_ids().filter(is_awaited).chain(self.find_awaited_partner_id());
+        awaited_ids.filter_map(|id| self.find_node_index(id)).collect()
     }
 
     /// Returns false, and changes nothing, unless `node_index` is the only awaited node and one copy remains.
@@ -46,6 +47,7 @@ impl Group {
             .expect("the range has every remainder");
         let (term, last) = (epoch << EPOCH_SHIFT, EntryId::default());
         self.raft.become_follower(term, INVALID_ID);
+        self.exclusion.release_promise_to(node_index);
         self.record_answer(id, term, last, None);
         if id != EXTRA_ID {
             self.lower_target_to_candidate();

@@ -5,14 +5,15 @@ use raft::eraftpb::MessageType;
 use super::admission::Answer;
 use super::witness::Evidence;
 use super::{DiskState, EXTRA_ID, Group, get_rank};
-use crate::message::{Body, EntryId, Message, NUMBER_LIMIT, VoteKind};
+use crate::message::{Body, EntryId, Message, NUMBER_LIMIT, ProcessState, VoteKind};
 use crate::peers::Peers;
 
 impl Group {
-    pub fn handle_tick(&mut self, disk_state: DiskState, write_ticks: usize) {
+    pub fn handle_tick(&mut self, disk_state: DiskState, write_ticks: usize, peers: &Peers) {
         (self.disk_state, self.write_ticks) = (disk_state, write_ticks);
         self.query_peers();
         self.continue_verification();
+        self.tick_exclusion(peers);
         self.unreplicated_ticks += 1;
         self.tick_election();
         self.tick_followers();
@@ -39,7 +40,7 @@ impl Group {
         let is_valid = message.term < NUMBER_LIMIT && message.generation == self.placement.get_generation();
         let Some(from) = self.find_peer_id(node_index).filter(|_| is_valid) else { return };
         self.is_given_up |= self.is_given_up_in(message.term);
-        if self.is_given_up {
+        if self.is_given_up || !self.check_exclusion(node_index, from, &message) {
             return;
         }
         let own_session = peers.own_session;
@@ -75,8 +76,20 @@ impl Group {
             Body::Stopped => return self.request_evidence(from),
             Body::EvidenceRequest { round } => return self.answer_evidence_request(from, round),
             Body::EvidenceReply { round, last, state } if last.is_valid() => {
+                if state != ProcessState::Running {
+                    self.exclusion.release_promise_to(node_index);
+                }
                 return self.witness.store_evidence(from, round, Evidence { term, last, state });
             }
+            Body::ExclusionRequest { round } => return self.answer_exclusion_request(from, round, peers),
+            Body::ExclusionPromise { round, last } if last.is_valid() => {
+                return self.witness.store_promise(from, round, Evidence { term, last, state: ProcessState::Running });
+            }
+            Body::ExclusionWithdrawal { number } => {
+                self.witness.discard_promises();
+                return self.send_message(from, self.raft.term, Body::WithdrawalConfirmation { number });
+            }
+            Body::WithdrawalConfirmation { number } => return self.exclusion.handle_confirmation(node_index, number),
             Body::PredecessorReply { last, previous, entries } if from == EXTRA_ID && last.is_valid() => {
                 let answer = Answer { term, last, is_complete: true };
                 return self.handle_predecessor_reply(own_session, answer, previous, entries);

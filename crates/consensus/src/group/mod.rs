@@ -7,6 +7,7 @@ mod admission;
 mod barrier;
 mod damage;
 mod deferral;
+mod exclusion;
 mod followers;
 mod input;
 mod install;
@@ -29,6 +30,7 @@ use std::time::Duration;
 use admission::Admission;
 use bytes::Bytes;
 use deferral::Deferral;
+use exclusion::Exclusion;
 use followers::Follower;
 use install::Install;
 use leadership::Leadership;
@@ -104,6 +106,7 @@ pub struct Group {
     /// `Some` from a restart until the log is known to be complete.
     verification: Option<Verification>,
     witness: Witness,
+    exclusion: Exclusion,
     stop: Option<Stop>,
     /// Set when the peers have continued without this replica's history, which the node must then discard.
     pub is_given_up: bool,
@@ -190,6 +193,7 @@ impl Group {
             admission: if state.is_voter { Admission::Voter } else { Admission::default() },
             verification: (state.is_voter || state.learner_session.is_some()).then(Verification::default),
             witness: Witness::default(),
+            exclusion: Exclusion::default(),
             stop: None,
             last_candidate: None,
             recovering_peer_id: None,

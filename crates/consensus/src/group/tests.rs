@@ -125,7 +125,7 @@ fn generate_entry_id(simulation: &Simulation, last: EntryId) -> EntryId {
 fn generate_body(simulation: &Simulation, term: u64, last: EntryId) -> Body {
     let (id, index) = (generate_entry_id(simulation, last), generate_number(simulation, last.index));
     let generate_bool = || simulation.generate_random_below(2) == 0;
-    match simulation.generate_random_below(20) {
+    match simulation.generate_random_below(24) {
         0..3 => {
             let entry = Entry { term: generate_number(simulation, term), data: Bytes::from_static(b"invalid") };
             let entries = vec![entry; simulation.generate_random_below(3) as usize];
@@ -157,6 +157,10 @@ fn generate_body(simulation: &Simulation, term: u64, last: EntryId) -> Body {
                 ProcessState::Stopped { is_only_witness: generate_bool() }
             },
         },
+        19 => Body::ExclusionRequest { round: index },
+        20 => Body::ExclusionPromise { round: index, last: id },
+        21 => Body::ExclusionWithdrawal { number: index },
+        22 => Body::WithdrawalConfirmation { number: index },
         _ => Body::LastEntryReply { last: id, is_complete: generate_bool(), learner_session: None },
     }
 }
@@ -172,7 +176,7 @@ fn messages_that_violate_the_protocol_cause_no_panic() {
             let node_index = simulation.generate_random_below(4) as u16;
             let (term, last) = (generate_number(simulation, group.raft.term), group.get_last_entry());
             match simulation.generate_random_below(40) {
-                0 => group.handle_tick(DiskState::Healthy, 0),
+                0 => group.handle_tick(DiskState::Healthy, 0, &peers),
                 1 => _ = group.propose(Bytes::new()),
                 2 => {
                     let applied = generate_entry_id(simulation, last);

@@ -10,7 +10,7 @@
 //! From then on the replica follows a leader, and votes for a candidate that has reached the floor. It is verified, and
 //! may campaign, once its own log has. It keeps asking until then, because a peer can lose an uncommitted entry.
 //!
-//! So a restart beside two running peers takes one round trip, and a crashed replica waits for a third that has crashed too.
+//! So a restart beside two running peers takes one round trip, and two replicas that crash together wait for the third.
 //!
 //! A successor that is not admitted can lack entries that its rank has acknowledged. Its predecessor then counts as a third
 //! peer, unless this replica has stored that it has all entries of earlier generations (see `admission`).

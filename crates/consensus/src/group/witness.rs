@@ -1,7 +1,7 @@
 //! What a running replica can tell a restarted peer that does not hear the third replica.
 //!
 //! Each committed entry is on this replica or on the third one. So this replica is a *witness* if it knows the third one's
-//! log as of a time after the restart, or knows that no entry can have been committed without itself. There are three
+//! log as of a time after the restart, or knows that no entry can have been committed without itself. There are four
 //! kinds of *evidence*:
 //!
 //! | Evidence | Valid until |
@@ -9,9 +9,10 @@
 //! | The third replica has answered a request | A peer restarts |
 //! | The third replica has stopped, and has reported its final entry | It restarts |
 //! | The restarted peer itself had stopped, and had named this replica as its only witness | It restarts again |
+//! | The restarted peer had promised to form no quorum without this replica (see `exclusion`) | It restarts again |
 //!
 //! A stopped replica commits nothing until a new process of it is verified, which always needs an answer of this replica:
-//! to that process, or to its witness. So answering a witness also ends the last two kinds.
+//! to that process, or to its witness. So answering a witness also ends the last three kinds.
 //!
 //! Nothing here depends on time, or on the failure of a connection. A silent or refusing peer can be running behind a
 //! firewall, and this replica can be suspended with its clocks.
@@ -40,6 +41,8 @@ pub struct Witness {
     /// By rank, from the current process of that peer, and from the one before it.
     current: [Option<Evidence>; REPLICA_COUNT],
     previous: [Option<Evidence>; REPLICA_COUNT],
+    /// By rank, the promise of the current process of that peer.
+    promises: [Option<Evidence>; REPLICA_COUNT],
 }
 
 impl Witness {
@@ -54,7 +57,8 @@ impl Witness {
         }
         if id != EXTRA_ID {
             let is_usable = |evidence: &Evidence| evidence.state == ProcessState::Stopped { is_only_witness: true };
-            self.previous[get_rank(id)] = self.current[get_rank(id)].take().filter(is_usable);
+            let promise = self.promises[get_rank(id)].take();
+            self.previous[get_rank(id)] = self.current[get_rank(id)].take().filter(is_usable).or(promise);
         }
     }
 
@@ -62,6 +66,22 @@ impl Witness {
         if round == self.round && from != EXTRA_ID {
             self.current[get_rank(from)] = Some(evidence);
         }
+    }
+
+    pub fn store_promise(&mut self, from: u64, round: u64, evidence: Evidence) {
+        if round == self.round && from != EXTRA_ID {
+            self.promises[get_rank(from)] = Some(evidence);
+        }
+    }
+
+    /// Also those that are still in transit.
+    pub fn discard_promises(&mut self) {
+        (self.round, self.promises) = (self.round + 1, Default::default());
+    }
+
+    /// The round for a request to the peer `id`, unless that has made its promise.
+    pub fn find_round_without_promise(&self, id: u64) -> Option<u64> {
+        self.promises[get_rank(id)].is_none().then_some(self.round)
     }
 
     fn find_evidence(&self, requester_id: u64) -> Option<Evidence> {

@@ -18,7 +18,7 @@ async fn inject_fault(cluster: &mut Cluster<'_>) {
     let (simulation, node_count) = (cluster.simulation, cluster.storages.len());
     let generate_index = || simulation.generate_random_below(node_count as u64) as usize;
     let index = generate_index();
-    match simulation.generate_random_below(23) {
+    match simulation.generate_random_below(25) {
         0 | 1 => cluster.cut_power(index),
         2 => cluster.kill_node(index),
         3 => (0..node_count).for_each(|index| cluster.cut_power(index)),
@@ -68,9 +68,38 @@ async fn inject_fault(cluster: &mut Cluster<'_>) {
         }
         18..21 if cluster.is_running(index) => cluster.stop_node(index).await,
         21 | 22 if cluster.are_all_voters() => accept_loss_during_moves(cluster, index).await,
+        23 | 24 if cluster.are_all_voters() => roll_back_after_exclusion(cluster, index).await,
         10 | 11 => simulation.heal_network(),
         _ => cluster.start_stopped_nodes(),
     }
+}
+
+/// The peers of `excluded_index` exclude it. Other faults then race its return, and one disk goes back in time.
+async fn roll_back_after_exclusion(cluster: &mut Cluster<'_>, excluded_index: usize) {
+    let (simulation, node_count) = (cluster.simulation, cluster.storages.len());
+    let generate_other =
+        || (excluded_index + 1 + simulation.generate_random_below(node_count as u64 - 1) as usize) % node_count;
+    let sleep_below = async |millis| simulation.sleep(from_millis(simulation.generate_random_below(millis))).await;
+    let (old_index, stale_index) = (generate_other(), generate_other());
+    // The delay makes the promotions to voter durable.
+    simulation.sleep(from_millis(300)).await;
+    if !cluster.are_all_voters() {
+        return;
+    }
+    simulation.reject_connections(get_node_id(excluded_index));
+    sleep_below(3000).await;
+    simulation.heal_network();
+    let millis = [2, 200][simulation.generate_random_below(2) as usize];
+    sleep_below(millis).await;
+    simulation.isolate_node(get_node_id(stale_index));
+    sleep_below(200).await;
+    let old_storage = cluster.storages[old_index].create_copy();
+    sleep_below(3000).await;
+    (0..node_count).filter(|&other| other != stale_index).for_each(|other| cluster.kill_node(other));
+    cluster.replace_storage(old_index, old_storage);
+    cluster.start_node(old_index);
+    simulation.heal_network();
+    sleep_below(3000).await;
 }
 
 /// All nodes lose power while moves advance, and all but `lost_index` return with their disks. No command may be lost.

@@ -440,3 +440,129 @@ fn an_empty_disk_continues_once_the_loss_of_the_only_holder_of_its_target_is_acc
         cluster.commit_on_any([1, 2], 30_000).await;
     });
 }
+
+/// Longer than a replica needs to exclude a peer with any [`Absence`].
+const EXCLUSION_MILLIS: u64 = 11_000;
+
+#[test]
+fn crashes_beside_an_absent_replica_do_not_wait_for_it() {
+    for (seed, [first, second, third]) in (0..).zip(ROLE_ORDERS) {
+        for absence in ABSENCES {
+            Simulation::run(seed, async |simulation| {
+                let mut cluster = Cluster::start(simulation, ConsensusOptions::default()).await;
+                cluster.begin_absence(third, absence);
+                for (crashed, downtime_millis) in [(first, 0), (first, 5000), (second, 400)] {
+                    simulation
+                        .sleep(from_millis(if absence == Absence::Stopped { 1500 } else { EXCLUSION_MILLIS }))
+                        .await;
+                    cluster.run_load(100, from_millis(200)).await;
+                    cluster.cut_power(crashed);
+                    simulation.sleep(from_millis(downtime_millis)).await;
+                    cluster.start_node(crashed);
+                    cluster.commit_on_any([first, second], 2500).await;
+                }
+                cluster.end_absence(third);
+                cluster.check_convergence().await;
+            });
+        }
+    }
+}
+
+#[test]
+fn an_old_or_empty_disk_beside_an_excluded_replica_loses_no_commit() {
+    for (seed, [old, running, third]) in (0..).zip(ROLE_ORDERS) {
+        for (absence, is_empty) in ABSENCES.into_iter().flat_map(|absence| [(absence, false), (absence, true)]) {
+            Simulation::run(seed, async |simulation| {
+                let mut cluster = Cluster::start(simulation, ConsensusOptions::default()).await;
+                cluster.begin_absence(third, absence);
+                simulation.sleep(from_millis(EXCLUSION_MILLIS)).await;
+                let old_storage = cluster.storages[old].create_copy();
+                cluster.commit_on_any([old, running], 2500).await;
+                if is_empty {
+                    cluster.wipe_node(old)
+                } else {
+                    cluster.replace_storage(old, old_storage)
+                }
+                cluster.start_node(old);
+                cluster.run_load(100, from_millis(3000)).await;
+                cluster.end_absence(third);
+                cluster.check_convergence().await;
+            });
+        }
+    }
+}
+
+/// The partner holds a promise, and would accept an old disk if the promise had been broken.
+#[test]
+fn a_replica_forms_no_quorum_with_an_excluded_one_until_its_partner_confirms() {
+    for (seed, [old, partner, excluded]) in (0..).zip(ROLE_ORDERS) {
+        Simulation::run(seed, async |simulation| {
+            let mut cluster = Cluster::start(simulation, ConsensusOptions::default()).await;
+            cluster.begin_absence(excluded, Absence::Paused);
+            simulation.sleep(from_millis(EXCLUSION_MILLIS)).await;
+            cluster.begin_absence(partner, Absence::Isolated);
+            cluster.get_process(excluded).resume();
+            cluster.assert_no_commit().await;
+            assert_eq!(cluster.get_group_status(old).awaited_nodes, [partner as u16]);
+            cluster.end_absence(partner);
+            cluster.check_convergence().await;
+        });
+    }
+}
+
+#[test]
+fn a_withdrawn_exclusion_is_no_evidence() {
+    for (seed, [old, stale, third]) in (0..).zip(ROLE_ORDERS) {
+        for absence in ABSENCES {
+            Simulation::run(seed, async |simulation| {
+                let mut cluster = Cluster::start(simulation, ConsensusOptions::default()).await;
+                cluster.begin_absence(third, absence);
+                simulation.sleep(from_millis(EXCLUSION_MILLIS)).await;
+                cluster.end_absence(third);
+                cluster.check_convergence().await;
+                cluster.begin_absence(stale, Absence::Isolated);
+                simulation.sleep(from_millis(200)).await;
+                let old_storage = cluster.storages[old].create_copy();
+                cluster.commit_on_any([old, third], 5000).await;
+                cluster.kill_node(third);
+                cluster.replace_storage(old, old_storage);
+                cluster.start_node(old);
+                cluster.end_absence(stale);
+                cluster.assert_no_commit().await;
+                cluster.start_node(third);
+                cluster.check_convergence().await;
+            });
+        }
+    }
+}
+
+#[test]
+fn an_excluded_replica_continues_without_a_partner_that_has_stopped_or_whose_loss_is_accepted() {
+    for (seed, [running, partner, excluded]) in (0..).zip(ROLE_ORDERS) {
+        for (absence, is_announced) in
+            [Absence::Stopped, Absence::Paused].into_iter().flat_map(|each| [(each, false), (each, true)])
+        {
+            Simulation::run(seed, async |simulation| {
+                let mut cluster = Cluster::start(simulation, ConsensusOptions::default()).await;
+                cluster.begin_absence(excluded, absence);
+                simulation.sleep(from_millis(EXCLUSION_MILLIS)).await;
+                cluster.commit_on_any([running, partner], 2500).await;
+                if is_announced {
+                    cluster.stop_node(partner).await
+                } else {
+                    cluster.kill_node(partner)
+                }
+                cluster.end_absence(excluded);
+                if !is_announced {
+                    cluster.assert_no_commit().await;
+                    for index in [running, excluded] {
+                        cluster.get_machine(index).consensus.accept_loss(partner as u16);
+                    }
+                }
+                cluster.commit_on_any([running, excluded], 2500).await;
+                cluster.start_node(partner);
+                cluster.check_convergence().await;
+            });
+        }
+    }
+}

@@ -1,0 +1,104 @@
+# The journal
+
+Each entry records one design decision: the problem, the options that were tried with their numbers, and what went wrong. Entries
+describe the code as it was when they were written. [The manual](../README.md#documentation) describes it as it is.
+
+## The tree and its merge rules
+
+- [The move rule, and its incremental form](move-rule.md)
+- [Namespace rows](namespace-rows.md)
+- [United directories](directory-union.md)
+- [Calls on a deleted member of a union](removed-members.md)
+- [The times of a directory after a merge](directory-times.md)
+- [Racing changes of owner, group and mode](access-races.md)
+- [Races that take content out of a private directory](private-directories.md)
+- [Permissions](permissions.md)
+- [Two leads that were ruled out](access-leads.md)
+- [Listing and resolving conflicts](conflict-commands.md)
+- [Garbage collection and lost sites](garbage-collection.md)
+- [Deep trees and large file records](deep-trees.md)
+
+## Transactions, consensus and storage
+
+- [Transactions inside a site](transactions.md)
+- [Consensus and the shared log](consensus-log.md)
+- [Restarts that may have an old disk](restart-verification.md)
+- [A crash beside a dead node](replica-exclusion.md)
+- [Storage engine](storage-engine.md)
+- [Damaged tables](damaged-tables.md)
+- [Torn sectors, failed syncs and bad sectors](disk-faults.md)
+- [Transport and runtime](transport-and-runtime.md)
+- [Event loops](event-loops.md)
+- [Refusing queued calls within 15 s](refusal-time.md)
+
+## Replication between sites
+
+- [Replication and the site-wide merge](merge-protocol.md)
+- [Storing and removing a backlog](backlog-storage.md)
+- [Overload](overload.md)
+- [Flow control between sites](wan-flow-control.md)
+
+## File data, history and recovery
+
+- [File data](file-data.md)
+- [Fencing chunk writes by membership](fencing.md)
+- [Which versions to fetch, and in which order](fetch-order.md)
+- [Keeping what a remote change displaces](displaced-content.md)
+
+## Open files and the mount
+
+- [Open files in the client library](open-file-library.md)
+- [Stores that are lost before Linux 6.2](lost-stores.md)
+- [Cache coherence](cache-coherence.md)
+- [File locks, signals and untrusted clients](file-locks.md)
+- [Working directories that another mount moves or removes](working-directories.md)
+- [Old kernels, old C libraries and 32-bit programs](old-hosts.md)
+- [Open files and the kernel's caches](open-files.md)
+- [The kernel's pages, and shared mappings](page-coherence.md)
+- [The order of unsaved writes and other changes](write-order.md)
+- [Which version a writer edits after a remote write](remote-version-views.md)
+
+## Operating a cluster
+
+- [Membership within a site](membership.md)
+- [Adding a site](added-sites.md)
+- [Founding a site, and restoring from a backup](founding-and-restoring.md)
+- [Certificates and planned restarts](certificates.md)
+- [Monitoring](monitoring.md)
+- [A deployment from the manual alone](first-deployment.md)
+
+## Speed
+
+- [Baseline](baseline.md)
+- [The firm's peak](firm-peak.md)
+- [Scaling](scaling.md)
+- [Measuring one site with few machines](feed-benchmark.md)
+- [Merge speed](merge-speed.md)
+- [Overlapping the stages of a merge](merge-pipeline.md)
+- [The topology shard](topology-shard.md)
+- [The apply path](apply-path.md)
+- [Directory calls](directory-calls.md)
+- [The CPU cost of a local call](local-call-cost.md)
+- [Log and network batching](log-and-network-batching.md)
+- [A budget for messages](message-budget.md)
+- [Commits and round trips for small files](small-files.md)
+- [Speed of the file data path](data-path-speed.md)
+- [Latency through a mount](mount-latency.md)
+- [The requests behind a call through a mount](mount-requests.md)
+- [What the fixes of 0.3.0 cost](cost-of-0.3.0.md)
+
+## Testing
+
+- [Deterministic simulation](simulation.md)
+- [Checking answers and trees](checking.md)
+- [Checking the promises on real processes](promise-check.md)
+- [Faults of other file systems](field-cases.md)
+- [Closing the known defects](known-defects.md)
+- [Leads without a test](open-leads.md)
+- [Leads about nodes that needed no change](leads-about-nodes.md)
+- [Leads on open files](leads-of-open-files.md)
+
+## Single bugs
+
+`bugs/` has one note for each bug, with its cause and fix, in a directory for each area:
+[certificates](bugs/certificates), [commands](bugs/commands), [disks](bugs/disks), [locks](bugs/locks), [mappings](bugs/mappings), [membership](bugs/membership), [merges](bugs/merges), [names and permissions](bugs/names-and-permissions), [open files](bugs/open-files), [replication](bugs/replication), [retirement](bugs/retirement), [sync and lag](bugs/sync-and-lag).

@@ -9,7 +9,7 @@ use pandofs_progress::list_active_sites;
 use pandofs_runtime_host::{Identity, run_with_router};
 use pandofs_server::import_added_site;
 use pandofs_store::import::list_unimported_sites;
-use pandofs_transport::SiteLayout;
+use pandofs_transport::{SiteId, SiteLayout};
 
 use crate::cluster::stop_cluster;
 use crate::readiness::STARTUP_TIMEOUT;
@@ -46,10 +46,10 @@ impl DevCluster {
 }
 
 /// Imports each site that awaits it from the first site that is not retired.
-pub fn import_added_sites(cluster: &ClusterDirectory) -> Result<()> {
+pub fn import_added_sites(cluster: &ClusterDirectory, sites: &[SiteId]) -> Result<()> {
     let layout = cluster.get_layout();
     run_with_router(cluster, Identity::Administrator, async |router| {
-        for site in list_unimported_sites(&router, &Vec::from_iter(layout.list_sites()), STARTUP_TIMEOUT).await {
+        for site in list_unimported_sites(&router, sites, STARTUP_TIMEOUT).await {
             let source =
                 *list_active_sites(&router, ELECTION_TIMEOUT).await.first().context("all sites are retired")?;
             let result = import_added_site(&router, site, source, &|_| {}).await;

@@ -87,15 +87,16 @@ impl Launcher<'_> {
         let layout = cluster.get_layout();
         let nodes: Vec<_> = layout.list_sites().flat_map(|site| self.state.list_nodes(site)).collect();
         tracing::info!(target: "progress", "starting {} nodes", nodes.len());
-        let startups = self.spawn_nodes(&nodes)?;
-        create_new_sites(&cluster, &startups)?;
+        let mut startups = self.spawn_nodes(&nodes)?;
+        let sites = create_new_sites(&cluster, &startups)?;
+        startups.retain(|(node, _)| sites.contains(&node.site));
         // Until every replica votes, the cluster does not tolerate the loss of a node.
         wait_for_nodes(&cluster, &startups, |status| status.consensus.groups.iter().all(|group| group.is_voter))?;
-        import_added_sites(&cluster)?;
+        import_added_sites(&cluster, &sites)?;
         tracing::info!(target: "progress", "waiting for the leaders");
-        wait_for_leaders(&cluster)?;
+        wait_for_leaders(&cluster, &sites)?;
         tracing::info!(target: "progress", "mounting");
-        self.start_mounts(&cluster)
+        self.start_mounts(&cluster, &sites)
     }
 
     fn start_emulator(&mut self) -> Result<()> {
@@ -182,9 +183,9 @@ impl Launcher<'_> {
         Ok(startup)
     }
 
-    fn start_mounts(&mut self, cluster: &ClusterDirectory) -> Result<()> {
+    fn start_mounts(&mut self, cluster: &ClusterDirectory, sites: &[SiteId]) -> Result<()> {
         let (layout, mut mounts) = (cluster.get_layout(), Vec::new());
-        for site in layout.list_sites() {
+        for &site in sites {
             for name in self.state.list_mount_names(site) {
                 if !self.state.mounts.get(&name).is_some_and(Process::is_running) {
                     mounts.push(self.spawn_mount(layout.get_site_name(site), name)?);

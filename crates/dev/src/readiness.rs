@@ -11,7 +11,7 @@ use pandofs_progress::get_site_progress;
 use pandofs_runtime_host::{Identity, run_with_router};
 use pandofs_server::{NodeStatus, SiteSurvey, create_site, get_node_status, survey_site};
 use pandofs_store::wait_for_verification;
-use pandofs_transport::NodeId;
+use pandofs_transport::{NodeId, SiteId};
 
 use crate::process::Startup;
 
@@ -46,44 +46,52 @@ pub fn wait_for_nodes(
     })?
 }
 
-/// Creates the sites that have never been created. Fails if another founding site is empty.
-pub fn create_new_sites(cluster: &ClusterDirectory, startups: &[(NodeId, Startup)]) -> Result<()> {
+/// Creates the sites that have never been created. Returns all sites except those whose nodes were all wiped later.
+pub fn create_new_sites(cluster: &ClusterDirectory, startups: &[(NodeId, Startup)]) -> Result<Vec<SiteId>> {
     wait_for_nodes(cluster, startups, |_| true)?;
     let layout = cluster.get_layout();
     run_with_router(cluster, Identity::Administrator, async |router| {
         let create_if_new = async |site| {
             let name = layout.get_site_name(site);
+            if layout.is_added_site(site) {
+                return Ok(Some(site));
+            }
             if cluster.get_creation_permit_path(site).exists() {
                 // In this order an interrupted start can be repeated. No mount uses the site in between.
                 let is_created = create_site(&router, site, STARTUP_TIMEOUT).await;
                 ensure!(is_created, "{name} has not started after {STARTUP_TIMEOUT:?}");
-                return Ok(cluster.consume_creation_permit(site)?);
+                cluster.consume_creation_permit(site)?;
+                return Ok(Some(site));
             }
             let is_empty = survey_site(&router, site, Duration::ZERO).await == SiteSurvey::Empty;
-            ensure!(
-                !is_empty,
-                "all nodes of {name} were wiped, and a site is created only once; use another directory"
-            );
-            Ok(())
+            if is_empty {
+                tracing::warn!("all nodes of {name} were wiped, so it serves no calls; retire it unless that is done");
+            }
+            Ok((!is_empty).then_some(site))
         };
-        let sites = layout.list_sites().filter(|&site| !layout.is_added_site(site));
-        join_all(sites.map(create_if_new)).await.into_iter().collect()
+        let results = join_all(layout.list_sites().map(create_if_new)).await;
+        let sites: Vec<_> = results.into_iter().filter_map(Result::transpose).collect::<Result<_>>()?;
+        ensure!(!sites.is_empty(), "all nodes were wiped, and a site is created only once; use another directory");
+        Ok(sites)
     })?
 }
 
-/// Waits until the leader of every shard of every site answers, and until a partition would hold back no site's writes.
-pub fn wait_for_leaders(cluster: &ClusterDirectory) -> Result<()> {
+/// Waits until the leader of every shard of `sites` answers, and until a partition would hold back no site's writes.
+pub fn wait_for_leaders(cluster: &ClusterDirectory, sites: &[SiteId]) -> Result<()> {
     let layout = cluster.get_layout();
-    let sites = run_with_router(cluster, Identity::Administrator, async |router| {
-        let sites = join_all(layout.list_sites().map(|site| get_site_progress(&router, site, STARTUP_TIMEOUT))).await;
-        let verification = wait_for_verification(&router, layout.list_sites());
+    let progresses = run_with_router(cluster, Identity::Administrator, async |router| {
+        let progresses = join_all(sites.iter().map(|&site| get_site_progress(&router, site, STARTUP_TIMEOUT))).await;
+        let verification = wait_for_verification(&router, sites.iter().copied());
         let _ = router.runtime.run_with_timeout(VERIFICATION_TIMEOUT, verification).await;
-        sites
+        progresses
     })?;
-    for (site, progress) in layout.sites.iter().zip(sites) {
+    for (&site, progress) in sites.iter().zip(progresses) {
         if let Some(shard) = progress.unavailable_shards.first() {
             let logs = cluster.get_path().join("logs");
-            bail!("{shard} of {} has no leader after {STARTUP_TIMEOUT:?}; the logs are in {logs:?}", site.name);
+            bail!(
+                "{shard} of {} has no leader after {STARTUP_TIMEOUT:?}; the logs are in {logs:?}",
+                layout.get_site_name(site)
+            );
         }
     }
     Ok(())

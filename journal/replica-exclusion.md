@@ -36,6 +36,9 @@ At first a replica withdrew its promise when it received a message of its group 
 one of them kept its promise for ever, and the next failure of the leader stopped the shard. `a_withdrawn_exclusion_is_no_evidence` found that. The
 withdrawal now starts as soon as C is no longer absent.
 
+`two_witnesses_hide_old_disk` then showed an exception to "choosing 1 costs nothing". If C stops by SIGTERM while it hears only A, its next process needs only A. A promise
+to B took that away, so such an A makes none.
+
 A promise must also bind the replica against successors of a move, and against requests for evidence. Otherwise a successor could be admitted, or a
 next process verified, without the partner, which would then still trust its promise. This came from reasoning, not from a test.
 

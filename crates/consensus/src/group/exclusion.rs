@@ -11,7 +11,8 @@
 //! - an administrator accepts the loss of the partner.
 //!
 //! Time only decides when a promise is made. Its cost is that an absent replica which returns after the partner has
-//! failed must wait for the partner. A restarted one would have to do so anyway.
+//! failed must wait for the partner. A restarted one would have to do so anyway, unless it has named a single witness when
+//! it stopped. That witness therefore makes no promise.
 
 use pandofs_runtime::probe;
 use pandofs_transport::ReplicaMove;
@@ -61,7 +62,7 @@ impl Group {
     /// The peer that remains while the other one is absent, if this replica can exchange promises with it.
     fn find_partner_id(&self, peers: &Peers) -> Option<u64> {
         let is_promoting = matches!(self.placement.replica_move, Some(ReplicaMove::Promoting { .. }));
-        if !self.is_intact() || self.stop.is_some() || is_promoting {
+        if !self.is_intact() || self.stop.is_some() || is_promoting || self.witness.is_only_witness() {
             return None;
         }
         let is_absent = |id| peers.is_absent(self.get_holder_index(id));

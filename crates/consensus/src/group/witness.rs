@@ -34,6 +34,12 @@ pub struct Evidence {
     pub state: ProcessState,
 }
 
+impl Evidence {
+    fn names_only_witness(&self) -> bool {
+        self.state == ProcessState::Stopped { is_only_witness: true }
+    }
+}
+
 #[derive(Default)]
 pub struct Witness {
     /// Increases whenever evidence expires, so that a late reply cannot restore it.
@@ -56,9 +62,9 @@ impl Witness {
             evidence.take_if(|evidence| evidence.state == ProcessState::Running);
         }
         if id != EXTRA_ID {
-            let is_usable = |evidence: &Evidence| evidence.state == ProcessState::Stopped { is_only_witness: true };
             let promise = self.promises[get_rank(id)].take();
-            self.previous[get_rank(id)] = self.current[get_rank(id)].take().filter(is_usable).or(promise);
+            self.previous[get_rank(id)] =
+                self.current[get_rank(id)].take().filter(Evidence::names_only_witness).or(promise);
         }
     }
 
@@ -72,6 +78,11 @@ impl Witness {
         if round == self.round && from != EXTRA_ID {
             self.promises[get_rank(from)] = Some(evidence);
         }
+    }
+
+    /// Whether a peer has stopped, and its next process can continue with this replica alone.
+    pub fn is_only_witness(&self) -> bool {
+        self.current.iter().flatten().any(Evidence::names_only_witness)
     }
 
     /// Also those that are still in transit.

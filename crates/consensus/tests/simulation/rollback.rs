@@ -566,3 +566,20 @@ fn an_excluded_replica_continues_without_a_partner_that_has_stopped_or_whose_los
         }
     }
 }
+
+#[test]
+fn the_only_witness_of_a_stopped_replica_does_not_exclude_it() {
+    for (seed, [witness, other, stopped]) in (0..).zip(ROLE_ORDERS) {
+        Simulation::run(seed, async |simulation| {
+            let mut cluster = Cluster::start(simulation, ConsensusOptions::default()).await;
+            cluster.begin_absence(other, Absence::Paused);
+            simulation.sleep(from_millis(2000)).await;
+            cluster.stop_node(stopped).await;
+            cluster.end_absence(other);
+            simulation.sleep(from_millis(EXCLUSION_MILLIS)).await;
+            cluster.kill_node(other);
+            cluster.start_node(stopped);
+            cluster.commit_on_any([witness, stopped], 2500).await;
+        });
+    }
+}

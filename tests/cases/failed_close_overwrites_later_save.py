@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""In a partition, a process overwrites the start of a file whose data has not arrived, and its close fails. A second mount
+"""In a partition, a process overwrites the start of a file whose data has not arrived, and its write or close fails. A second mount
 then saves the whole file, and the partition heals. Control: the first process does not write.
 Right outcome: the file keeps the second mount's content, whose save started after the failed close had returned."""
 
@@ -23,7 +23,8 @@ def check_content(work_directory: Path) -> Result:
     assert wait_until(lambda: path.exists() and path.stat().st_size == FILE_BYTES, 20)
     cluster.run_dev("partition", "munich")
     descriptor = os.open(path, os.O_WRONLY)
-    os.write(descriptor, b"" if IS_CONTROL else b"refused\n")
+    with contextlib.suppress(OSError):
+        os.write(descriptor, b"" if IS_CONTROL else b"refused\n")
     with contextlib.suppress(OSError):
         os.close(descriptor)
     # This keeps a repetition of the commit from failing before the heal.

@@ -2,19 +2,15 @@
 
 use std::cell::RefCell;
 use std::rc::Rc;
-use std::sync::Arc;
 
 use bytes::Bytes;
-use futures_util::future::join_all;
-use pandofs_client::{Client, Error, Inode};
-use pandofs_runtime::{HashMap, HashSet};
+use pandofs_client::{Client, Inode};
+use pandofs_runtime::HashMap;
 use pandofs_vfs::{HandleId, Vfs};
 use tokio::sync::watch;
 
 use crate::credentials::RecentCredentials;
 use crate::directories::OpenDirectory;
-use crate::file_nodes::FileNodes;
-use crate::files::OpenFile;
 use crate::handles::HandleTable;
 use crate::interrupt::Interrupts;
 use crate::kernel_cache::{KernelCache, RequestGuard};
@@ -22,14 +18,10 @@ use crate::last_attributes::LastAttributes;
 use crate::lookup::{LastLookups, Lookup};
 use crate::mount::MountFlags;
 use crate::nodes::{NodeId, NodeTable};
-use crate::page_notifications::PageNotifications;
-use crate::page_versions::PageVersions;
 use crate::polling::Polling;
 use crate::process_files::{MAX_READER_THREAD_COUNT, ProcessFileReader};
-use crate::processes::Processes;
 use crate::revalidation::Denials;
 use crate::self_calls::SelfCalls;
-use crate::size_lookups::SizeLookups;
 use crate::splices::Splices;
 use crate::system_call::SYSTEM_CALL_TIMEOUT;
 use crate::working_directories::WorkingDirectories;
@@ -38,32 +30,23 @@ pub(crate) struct MountState {
     pub client: Client,
     /// The kernel enforces `is_read_only` for all requests but `ioctl`.
     pub flags: MountFlags,
-    pub page_notifications: Arc<PageNotifications>,
     pub kernel_cache: Rc<KernelCache>,
     pub vfs: Vfs,
     pub self_calls: Rc<SelfCalls>,
     pub open_file_count: watch::Sender<usize>,
     /// For each handle of a file, the rest of the reply to its last control command.
     pub unread_replies: RefCell<HashMap<HandleId, Rc<RefCell<Bytes>>>>,
-    pub files: HandleTable<OpenFile>,
-    pub file_nodes: FileNodes,
     pub directories: HandleTable<OpenDirectory>,
     pub interrupts: Interrupts,
     pub last_attributes: LastAttributes,
     pub last_lookups: LastLookups,
-    /// The threads whose last open was refused, so that the kernel repeats it.
-    pub refused_threads: RefCell<HashSet<u32>>,
-    /// The number of running requests of each thread.
-    pub request_counts: RefCell<HashMap<u32, usize>>,
     pub denials: Denials,
     pub polling: Polling,
     pub splices: Splices,
     pub working_directories: WorkingDirectories,
-    pub size_lookups: SizeLookups,
     pub system_call_reader: ProcessFileReader,
     pub recent_credentials: RecentCredentials,
     pub nodes: RefCell<NodeTable>,
-    pub page_versions: RefCell<PageVersions>,
 }
 
 /// What one request runs with.
@@ -77,15 +60,12 @@ pub(crate) struct Context {
 }
 
 impl MountState {
-    #[allow(clippy::too_many_arguments)]
     pub fn new(
         client: Client,
-        page_notifications: PageNotifications,
         kernel_cache: Rc<KernelCache>,
         self_calls: Rc<SelfCalls>,
         splices: Splices,
         working_directories: WorkingDirectories,
-        size_lookups: SizeLookups,
         flags: MountFlags,
     ) -> Rc<Self> {
         let mount = Rc::new(Self {
@@ -95,29 +75,19 @@ impl MountState {
             unread_replies: RefCell::default(),
             client,
             flags,
-            page_notifications: Arc::new(page_notifications),
-            file_nodes: FileNodes::default(),
             kernel_cache,
-            files: HandleTable::default(),
             directories: HandleTable::default(),
             interrupts: Interrupts::default(),
             last_attributes: LastAttributes::default(),
             last_lookups: LastLookups::default(),
-            refused_threads: RefCell::default(),
-            request_counts: RefCell::default(),
             denials: Denials::default(),
             polling: Polling::default(),
             splices,
             working_directories,
-            size_lookups,
             system_call_reader: ProcessFileReader::new(MAX_READER_THREAD_COUNT, SYSTEM_CALL_TIMEOUT),
             recent_credentials: RecentCredentials::default(),
             nodes: RefCell::default(),
-            page_versions: RefCell::default(),
         });
-        if crate::is_legacy() {
-            mount.client.set_process_model(Box::new(Processes::new(&mount)));
-        }
         let weak_mount = Rc::downgrade(&mount);
         mount
             .client
@@ -126,9 +96,6 @@ impl MountState {
     }
 
     pub fn get_inode(&self, node: NodeId) -> Inode {
-        if crate::is_legacy() {
-            return self.file_nodes.find_inode(node).unwrap_or_else(|| self.nodes.borrow().get_inode(node));
-        }
         self.vfs.find_inode(node).unwrap_or_else(|| self.nodes.borrow().get_inode(node))
     }
 
@@ -141,17 +108,5 @@ impl MountState {
                 self.kernel_cache.inode_numbers.remove_directory(directory);
             }
         }
-    }
-
-    pub async fn commit_open_files(&self) -> Result<(), Error> {
-        join_all(self.files.list_values().iter().map(|file| file.commit_edits())).await.into_iter().collect()
-    }
-
-    /// Saves the edits of the open files, and releases their locks. Requests are still served meanwhile.
-    pub async fn sync_open_files(&self) -> Result<(), Error> {
-        let files = self.files.list_values();
-        let saved = join_all(files.iter().map(|file| file.commit_edits())).await;
-        let released = join_all(files.iter().map(|file| file.revoke_locks())).await;
-        saved.into_iter().chain(released).collect()
     }
 }

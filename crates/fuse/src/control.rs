@@ -170,7 +170,6 @@ impl Context {
         let directory = is_directory.then(|| self.mount.directories.get(handle)).transpose()?;
         let unread_reply = match &directory {
             Some(directory) => &directory.unread_reply,
-            None if crate::is_legacy() => &self.mount.files.get(handle)?.unread_reply,
             None => &*self.get_unread_reply(HandleId(handle.0)),
         };
         if number == RUN_COMMAND {
@@ -210,9 +209,6 @@ impl Context {
                 )
             }
             Command::WaitForReplication { site_names, timeout } => {
-                if crate::is_legacy() {
-                    self.client.sync_earlier_edits().await?;
-                }
                 self.client.commit_all().await?;
                 encode(&self.wait_for_replication(&site_names, timeout.min(MAX_SYNC_TIMEOUT)).await)
             }

@@ -22,9 +22,6 @@ impl Context {
         mode: u16,
         flags: OpenFlags,
     ) -> Result<(TimedAttributes, Registration), Failure> {
-        if crate::is_legacy() {
-            return self.create_legacy_file(parent, name, mode, flags).await;
-        }
         let file = self.create_or_open(self.resolve_node(parent), &name, mode, flags).await?;
         let handle = self.mount.vfs.attach_created_file(self.thread_id, file, to_open_flags(flags)).await?;
         let attributes = handle.get_file().get_known_attributes();
@@ -95,8 +92,8 @@ impl Context {
         let attributes =
             self.client.create_link(self.resolve_open_node(node).await?, self.resolve_node(parent), &name).await?;
         // The link exists, so the call must succeed.
-        let attributes = self.mount.follow_lookup(self.thread_id, attributes).await.unwrap_or(attributes);
-        let node = self.mount.look_up_node(attributes.inode);
+        let attributes = self.mount.vfs.follow_lookup(self.thread_id, attributes).await.unwrap_or(attributes);
+        let node = self.mount.vfs.look_up_node(attributes.inode);
         Ok(self.mount.lease_entry((parent.0, name), node, attributes, self.thread_id))
     }
 

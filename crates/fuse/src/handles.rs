@@ -1,4 +1,4 @@
-//! The numbers by which the kernel refers to open files and directories.
+//! The numbers by which the kernel refers to open directories.
 
 use std::cell::{Cell, RefCell};
 use std::rc::Rc;
@@ -31,9 +31,5 @@ impl<T> HandleTable<T> {
 
     pub fn remove(&self, handle: FileHandle) {
         self.values.borrow_mut().remove(&handle);
-    }
-
-    pub fn list_values(&self) -> Vec<Rc<T>> {
-        self.values.borrow().values().cloned().collect()
     }
 }

@@ -166,8 +166,9 @@ impl Context {
     ) -> Result<DeferredValue<TimedAttributes>, Failure> {
         let (mount, thread_id, parent_inode) = (self.mount.clone(), self.thread_id, self.resolve_node(parent));
         let rename_count = mount.nodes.borrow().get_rename_count();
-        let attributes = mount.follow_lookup(thread_id, find_entry(&self, parent_inode, name.clone()).await?).await?;
-        let needs_alias = self.needs_alias(parent.0, attributes.kind).await;
+        let found = find_entry(&self, parent_inode, name.clone()).await?;
+        let needs_alias = self.needs_alias(parent.0, found.kind).await;
+        let attributes = mount.vfs.follow_lookup(thread_id, found).await?;
         if attributes.kind == FileKind::Directory && !needs_alias {
             mount.splice_directory(attributes.inode, parent.0, rename_count).await;
         }
@@ -179,7 +180,7 @@ impl Context {
                 nodes.record_lookup(found)
             } else {
                 nodes.clear_location(&location);
-                if needs_alias { get_file_alias(attributes.inode) } else { mount.look_up_node(attributes.inode) }
+                if needs_alias { get_file_alias(attributes.inode) } else { mount.vfs.look_up_node(attributes.inode) }
             };
             drop(nodes);
             // A change through an alias does not expire the attributes of the first node.

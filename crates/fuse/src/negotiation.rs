@@ -38,10 +38,6 @@ pub(crate) fn configure_kernel(config: &mut KernelConfig) -> io::Result<InitFlag
     config.remove_capabilities(InitFlags::FUSE_ASYNC_DIO);
     // A page stays locked until its reader runs, so the file cannot grow into the page's padding before that.
     config.remove_capabilities(InitFlags::FUSE_ASYNC_READ);
-    if crate::is_legacy() {
-        config.remove_capabilities(InitFlags::FUSE_DIRECT_IO_ALLOW_MMAP);
-        let _ = config.add_capabilities(InitFlags::FUSE_ASYNC_READ | InitFlags::FUSE_ATOMIC_O_TRUNC);
-    }
     config.set_max_write(MAX_WRITE_BYTES).expect("MAX_WRITE_BYTES fits the session's buffer");
     config.set_max_background(MAX_BACKGROUND_REQUESTS).expect("MAX_BACKGROUND_REQUESTS is positive");
     Ok(capabilities)

@@ -29,9 +29,6 @@ pub(crate) struct Write {
 impl Context {
     /// Like [`Self::resolve_node`], for a request that can come through a descriptor without naming its handle.
     pub async fn resolve_open_node(&self, node: INodeNo) -> Result<Inode, Failure> {
-        if crate::is_legacy() {
-            return self.resolve_legacy_node(node).await;
-        }
         if let Some(handle) = self.mount.vfs.find_handle(node.0) {
             handle.get_file().update_inode().await?;
         }
@@ -64,9 +61,6 @@ impl Context {
     }
 
     pub async fn open_file(self, node: INodeNo, flags: OpenFlags) -> Result<Registration, Failure> {
-        if crate::is_legacy() {
-            return self.open_legacy_file(node, flags).await;
-        }
         if let Some(registration) = self.serve_control_open() {
             return Ok(registration);
         }

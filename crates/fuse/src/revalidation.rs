@@ -52,8 +52,6 @@ impl Context {
         let (mount, thread_id, location) = (self.mount.clone(), self.thread_id, (parent.0, name.clone()));
         if mount.splices.is_walker(thread_id) {
             return Box::pin(self.serve_walker_lookup(location)).await;
-        } else if mount.size_lookups.is_walker(thread_id) {
-            return self.serve_size_lookup();
         }
         let result = self.create_entry_reply(parent, name, Context::look_up_name).await;
         let Some((node, inode)) = mount.nodes.borrow().find_live_node(&location) else { return result };

@@ -1,18 +1,16 @@
-//! A thread that looks paths up on the mount itself: see [`crate::splices`] and [`crate::size_lookups`].
+//! A thread that looks paths up on the mount itself: see [`crate::splices`] and [`crate::working_directories`].
 //!
 //! A thread that waits for a request cannot be killed. So this one has a descriptor table of its own, and the end of the
 //! other threads closes the FUSE device, which ends that wait.
 
 use std::io;
-use std::os::fd::OwnedFd;
 use std::path::Path;
 use std::sync::Arc;
 use std::sync::mpsc::{self, Receiver, Sender};
 
 use bytes::Bytes;
-use nix::fcntl::{AtFlags, OFlag, open, openat};
-use nix::sys::stat::{Mode, fstat};
-use nix::unistd::fchownat;
+use nix::fcntl::{OFlag, open, openat};
+use nix::sys::stat::Mode;
 
 use crate::mount_paths::MountPaths;
 use crate::self_calls::leave_descriptor_table;
@@ -20,8 +18,8 @@ use crate::threads::{ThreadState, read_thread_state};
 
 const DIRECTORY_FLAGS: OFlag = OFlag::O_PATH.union(OFlag::O_DIRECTORY).union(OFlag::O_CLOEXEC);
 
-/// The calls to make, given the mount point, and the sender of whether they have succeeded.
-type Walk = (Box<dyn Fn(&Path) -> nix::Result<()> + Send>, Sender<bool>);
+/// The components of a path, and the sender of whether it leads to a directory.
+type Walk = (Vec<Bytes>, Sender<bool>);
 
 pub(crate) struct Walker {
     pub thread_id: u32,
@@ -33,8 +31,8 @@ impl Walker {
         let ((walks, receiver), (id_sender, id_receiver)) = (mpsc::channel::<Walk>(), mpsc::channel());
         std::thread::Builder::new().name("walker".into()).spawn(move || {
             let _ = id_sender.send(leave_descriptor_table().map(|()| nix::unistd::gettid().as_raw() as u32));
-            for (walk, result_sender) in receiver {
-                let _ = result_sender.send(mount_paths.run_walk(walk).is_ok());
+            for (names, result_sender) in receiver {
+                let _ = result_sender.send(mount_paths.run_walk(|root| walk_path(root, &names)).is_ok());
             }
         })?;
         Ok(Self { thread_id: id_receiver.recv().map_err(io::Error::other)??, walks })
@@ -42,24 +40,8 @@ impl Walker {
 
     /// The result receives whether the kernel has found a directory at `names`.
     pub fn start_walk(&self, names: Vec<Bytes>) -> Receiver<bool> {
-        self.start_calls(move |mountpoint| walk_path(mountpoint, &names))
-    }
-
-    /// Looks up `name` in the root, and then asks for its attributes without the lock of the root.
-    pub fn start_stat(&self, name: Bytes) -> Receiver<bool> {
-        self.start_calls(move |mountpoint| fstat(open_root_entry(mountpoint, &name)?).map(drop))
-    }
-
-    /// Like [`Self::start_stat`], by a change without effect, for which the kernel takes the lock of the file.
-    pub fn start_empty_chown(&self, name: Bytes) -> Receiver<bool> {
-        self.start_calls(move |mountpoint| {
-            fchownat(open_root_entry(mountpoint, &name)?, "", None, None, AtFlags::AT_EMPTY_PATH)
-        })
-    }
-
-    fn start_calls(&self, walk: impl Fn(&Path) -> nix::Result<()> + Send + 'static) -> Receiver<bool> {
         let (sender, receiver) = mpsc::channel();
-        let _ = self.walks.send((Box::new(walk), sender));
+        let _ = self.walks.send((names, sender));
         receiver
     }
 
@@ -67,10 +49,6 @@ impl Walker {
     pub fn is_blocked(&self) -> bool {
         read_thread_state(self.thread_id) == ThreadState::Blocked
     }
-}
-
-fn open_root_entry(mountpoint: &Path, name: &[u8]) -> nix::Result<OwnedFd> {
-    openat(open(mountpoint, DIRECTORY_FLAGS, Mode::empty())?, name, OFlag::O_PATH | OFlag::O_CLOEXEC, Mode::empty())
 }
 
 /// Opens one component at a time, because the path can exceed `PATH_MAX`.

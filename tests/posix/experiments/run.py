@@ -23,6 +23,8 @@ def run_experiment(directory, name):
         except Exception as error:  # noqa: BLE001
             is_passed, summary = False, "".join(traceback.format_exception_only(error))
         print("PASS" if is_passed else "FAIL", f"{name}: {summary}", flush=True)
+        for path in [] if is_passed else sorted(directory.glob(f"logs/{name}-*.log")):
+            print(*path.read_text().splitlines()[-5:], sep="\n", flush=True)
     return is_passed
 
 

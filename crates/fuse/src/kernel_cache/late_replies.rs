@@ -20,7 +20,7 @@ use crate::threads::{ThreadState, read_thread_state};
 /// A thread is sampled twice within [`TIMEOUT_MARGIN`] of its reply.
 const POLL_INTERVAL: Duration = Duration::from_millis(10);
 /// Far more processor time than a thread needs to apply a reply.
-pub(crate) const APPLY_TIME: Duration = Duration::from_micros(500);
+const APPLY_TIME: Duration = Duration::from_micros(500);
 
 /// The last reply to a thread.
 #[derive(Default)]

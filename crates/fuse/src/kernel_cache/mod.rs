@@ -27,7 +27,6 @@ use tokio::sync::{Notify, oneshot};
 
 pub(crate) use self::grants::Dentry;
 use self::grants::{Grants, Recipient, Subject};
-pub(crate) use self::late_replies::APPLY_TIME;
 use self::late_replies::LateReplies;
 pub(crate) use self::permits::NotificationKind;
 use self::permits::NotificationPermits;
@@ -279,7 +278,7 @@ impl KernelCache {
     }
 }
 
-pub(crate) fn decrement_count<Key: Copy + Eq + Hash>(counts: &RefCell<HashMap<Key, usize>>, key: Key) {
+fn decrement_count<Key: Copy + Eq + Hash>(counts: &RefCell<HashMap<Key, usize>>, key: Key) {
     let mut counts = counts.borrow_mut();
     if let Some(count @ 2..) = counts.remove(&key) {
         counts.insert(key, count - 1);

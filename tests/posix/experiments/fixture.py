@@ -21,7 +21,7 @@ LIBC = ctypes.CDLL(None, use_errno=True)
 READ, WRITE = range(2)
 APPEND = os.O_WRONLY | os.O_APPEND
 MIB = 1 << 20
-MNT_DETACH = 2
+MNT_FORCE, MNT_DETACH = 1, 2
 PID_NAMESPACE = "unshare --pid --fork --kill-child"
 
 
@@ -64,7 +64,7 @@ class Cluster:
 
     def close(self):
         for path in self.mount_points:
-            LIBC.umount2(bytes(path), MNT_DETACH)
+            LIBC.umount2(bytes(path), MNT_FORCE | MNT_DETACH)
         for process in self.processes:
             process.kill()
         for process in self.processes:

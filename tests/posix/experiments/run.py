@@ -29,7 +29,7 @@ def run_experiment(directory, name):
 
 
 def run_experiments(directory, pattern=""):
-    for module in "sizes", "pages":
+    for module in "sizes", "pages", "lifetime":
         importlib.import_module(module)
     results = [run_experiment(Path(directory), name) for name in EXPERIMENTS if re.search(pattern, name)]
     return bool(results) and all(results)

@@ -10,7 +10,7 @@ use std::rc::Rc;
 use futures_util::future::{Either, select};
 use tokio::sync::watch;
 
-use crate::{ChunkError, Client, Error, File};
+use crate::{ChunkError, Client, Error};
 
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
 enum State {
@@ -68,26 +68,6 @@ impl Client {
         match &*self.shared.cancellation.borrow() {
             Some(cancellation) if !cancellation.enter_state(State::EffectStarted) => Err(Error::Cancelled),
             _ => Ok(()),
-        }
-    }
-}
-
-impl File {
-    /// Identifies the latest edit through any handle of the same bytes.
-    pub fn get_edit_number(&self) -> u64 {
-        self.state.get_last_edit().number
-    }
-
-    /// Discards the unsaved edits if `edit_number` is the last, and every other writable handle has called this too.
-    pub fn abandon_edits(&self, edit_number: u64) {
-        let state = &self.state;
-        if self.is_writable() && !self.is_abandoned.replace(true) {
-            state.abandoned_writer_count.update(|count| count + 1);
-        }
-        let has_live_writer = state.writer_count.get() > state.abandoned_writer_count.get();
-        if state.is_savable() && self.get_edit_number() == edit_number && !has_live_writer {
-            state.has_abandoned_edits.set(true);
-            self.client.start_discard(state);
         }
     }
 }

@@ -1,24 +1,31 @@
 //! The client and the state that its clones share.
 
-use std::cell::{Cell, OnceCell, RefCell};
+use std::cell::{Cell, RefCell};
 use std::rc::Rc;
 
 use pandofs_chunks::{ChunkClient, ChunkOptions};
-use pandofs_protocol::{Call, ClaimTicket, HandleTicket, Reply, ShardMap};
+use pandofs_protocol::{Call, HandleTicket, Reply, ShardMap};
 use pandofs_runtime::SharedRuntime;
 use pandofs_transport::{ShardRouter, SiteId};
 
 use crate::connection::{Connection, PendingCall};
-use crate::dependencies::{ProcessModel, ThreadId, Trigger};
 use crate::entries::KnownDirectory;
-use crate::file_table::FileTable;
 use crate::handle_leases::HandleLeases;
 use crate::hints::InodeCache;
-use crate::mapping_claim::Claims;
 use crate::open_file::{Barrier, OpenFiles};
+use crate::version_changes::VersionChanges;
 use crate::{Cancellation, Credentials, Error, Inode};
 
 const DIRECTORY_CACHE_GENERATION_SIZE: usize = 16_384;
+
+/// A sequence of calls, each of which depends on the earlier ones.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct ThreadId(pub u32);
+
+impl ThreadId {
+    /// The thread of a new client, and of a request that names none.
+    pub const UNKNOWN: Self = Self(0);
+}
 
 /// One user's access to one site. Clones share their request slots and open files.
 #[derive(Clone)]
@@ -33,12 +40,10 @@ pub struct Client {
 pub(crate) struct Shared {
     pub connection: Connection,
     pub chunks: Rc<ChunkClient>,
-    pub files: Rc<FileTable>,
+    pub version_changes: VersionChanges,
     pub open_files: Rc<OpenFiles>,
-    pub process_model: OnceCell<Box<dyn ProcessModel>>,
     /// That of the task which is being polled.
     pub cancellation: RefCell<Option<Cancellation>>,
-    pub claims: Claims,
     pub handle_leases: RefCell<HandleLeases>,
     pub directories: RefCell<InodeCache<KnownDirectory>>,
     /// The number of this client's renames that changed a parent.
@@ -54,26 +59,26 @@ impl Client {
             open_files: Rc::new(OpenFiles::new(connection.file_clock.clone(), runtime.get_wall_time())),
             connection,
             chunks: ChunkClient::new(runtime, network, layout, site, ChunkOptions::default()),
-            files: Rc::default(),
-            process_model: OnceCell::new(),
+            version_changes: VersionChanges::default(),
             cancellation: RefCell::default(),
-            claims: Claims::default(),
             handle_leases: RefCell::default(),
             directories: RefCell::new(InodeCache::new(DIRECTORY_CACHE_GENERATION_SIZE)),
             move_count: Cell::new(0),
         };
         shared.chunks.set_outage_detector(shared.connection.outage_detector.clone());
-        let (files, open_files) = (shared.files.clone(), shared.open_files.clone());
-        shared
-            .connection
-            .tokens
-            .add_use_check(move |inode| files.get_state(inode).is_some() || open_files.is_open(inode));
+        let open_files = shared.open_files.clone();
+        shared.connection.tokens.add_use_check(move |inode| open_files.is_open(inode));
         Self { shared: Rc::new(shared), credentials, handle_ticket: None, thread: ThreadId::UNKNOWN }
     }
 
     /// A clone whose calls are made as another user.
     pub fn with_credentials(&self, credentials: Credentials) -> Self {
         Self { shared: self.shared.clone(), credentials, handle_ticket: None, thread: self.thread }
+    }
+
+    /// A clone whose calls are those of `thread`. See [`crate::open_file::ClientTimeouts::first_write`].
+    pub fn with_thread(&self, thread: ThreadId) -> Self {
+        Self { thread, ..self.clone() }
     }
 
     pub fn get_credentials(&self) -> &Credentials {
@@ -104,26 +109,10 @@ impl Client {
 
     /// Sends a call for which this type has no method. The open files of this client do not see its effect.
     pub async fn send_call(&self, call: Call) -> Result<Reply, Error> {
-        let mut call = self.prepare_call(call, None).await?;
-        self.shared.connection.send_call(&mut call).await
-    }
-
-    /// A call whose dependencies are the caller's concern.
-    pub(crate) fn create_call(&self, credentials: Credentials, call: Call) -> PendingCall {
-        let mut call = PendingCall::new(credentials, call);
-        call.set_claimant(self.shared.claims.claimant.get().copied(), None);
-        call
-    }
-
-    /// Commits the edits on which `call` depends.
-    pub(crate) async fn prepare_call(&self, call: Call, ticket: Option<ClaimTicket>) -> Result<PendingCall, Error> {
         if call.is_mutation() {
-            let trigger = match call {
-                Call::Unlink { .. } | Call::UnlinkUnchanged { .. } | Call::RemoveDirectory { .. } => Trigger::Removal,
-                _ => Trigger::Call,
-            };
-            self.commit_earlier_edits(trigger).await?;
-            let barrier = Barrier::for_change((trigger != Trigger::Removal).then_some(self.credentials.uid));
+            let is_removal =
+                matches!(call, Call::Unlink { .. } | Call::UnlinkUnchanged { .. } | Call::RemoveDirectory { .. });
+            let barrier = Barrier::for_change((!is_removal).then_some(self.credentials.uid));
             self.wait_for_barrier(barrier).await.map_err(|error| match error {
                 // The change itself has not been sent.
                 Error::OutcomeUnknown { shard } => Error::Unavailable { shard },
@@ -133,7 +122,6 @@ impl Client {
         }
         let mut call = PendingCall::new(self.credentials.clone(), call);
         call.set_handle_ticket(self.handle_ticket);
-        call.set_claimant(self.shared.claims.claimant.get().copied(), ticket);
-        Ok(call)
+        self.shared.connection.send_call(&mut call).await
     }
 }

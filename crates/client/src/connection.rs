@@ -10,8 +10,7 @@ use std::time::Duration;
 
 use pandofs_protocol::cache::LeasedValue;
 use pandofs_protocol::{
-    Call, ClaimSession, ClaimTicket, Claimant, HandleTicket, HolderId, LOCK_LEASE, Redirect, Reply, Request, Response,
-    ShardMap, is_directory_inode,
+    Call, HandleTicket, HolderId, Redirect, Reply, Request, Response, ShardMap, is_directory_inode,
 };
 use pandofs_runtime::{SharedRuntime, probe};
 use pandofs_transport::{OutageDetector, REPLICA_COUNT, RouteError, Service, ShardId, ShardRouter, SiteId, Target};
@@ -29,7 +28,6 @@ use crate::{AccessMask, Attributes, Credentials, Error, Inode, NameHash, Namespa
 pub(crate) const CALL_TIMEOUT: Duration = Duration::from_secs(12);
 /// After this time without a reply, the leader is assumed to be paused or cut off, and another replica is asked.
 pub(crate) const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(1);
-const CLAIMANT_POLL_INTERVAL: Duration = Duration::from_millis(100);
 pub(crate) const MAX_RETRY_DELAY: Duration = Duration::from_millis(40);
 /// A rename can be redirected for each of its two parents, lack their tokens, and then go to the topology shard.
 const MAX_REDIRECT_COUNT: usize = 10;
@@ -49,8 +47,6 @@ pub(crate) struct PendingCall {
     leased_values: Vec<LeasedValue>,
     /// Has the changes of a mutation recalled from this client too, because its caller does not know of them.
     pub recalls_own_cache: bool,
-    /// The result of its ticket, if a node has decided on that.
-    pub claim: Option<Option<ClaimSession>>,
     /// The nodes no longer know its outcome, and no attempt can still take effect.
     pub has_expired: bool,
 }
@@ -65,13 +61,8 @@ impl PendingCall {
             may_have_executed: false,
             leased_values: Vec::new(),
             recalls_own_cache: false,
-            claim: None,
             has_expired: false,
         }
-    }
-
-    pub fn set_claimant(&mut self, claimant: Option<Claimant>, ticket: Option<ClaimTicket>) {
-        (self.request.claimant, self.request.claim_ticket) = (claimant, ticket);
     }
 
     pub fn set_handle_ticket(&mut self, ticket: Option<HandleTicket>) {
@@ -162,7 +153,7 @@ impl Connection {
 
     /// After [`Error::OutcomeUnknown`], `call` can be sent again to learn its outcome.
     pub async fn send_call(&self, call: &mut PendingCall) -> Result<Reply, Error> {
-        let result = match self.wait_for_claimant(call).await {
+        let result = match self.send_through_cache(call).await {
             Err(error) if self.may_have_successor(call, error) => Box::pin(self.follow_successors(call, error)).await,
             result => result,
         };
@@ -227,21 +218,6 @@ impl Connection {
             }
         }
         Ok(None)
-    }
-
-    /// Repeats `call` until the client that has claimed its file has answered, or has lost the claim.
-    async fn wait_for_claimant(&self, call: &mut PendingCall) -> Result<Reply, Error> {
-        let deadline = self.get_runtime().get_monotonic_time() + LOCK_LEASE + ATTEMPT_TIMEOUT;
-        loop {
-            match self.send_through_cache(call).await {
-                Err(Error::Namespace(NamespaceError::ClaimantSilent))
-                    if self.get_runtime().get_monotonic_time() < deadline =>
-                {
-                    self.get_runtime().sleep(CLAIMANT_POLL_INTERVAL).await;
-                }
-                result => return result,
-            }
-        }
     }
 
     async fn send_through_cache(&self, call: &mut PendingCall) -> Result<Reply, Error> {
@@ -358,7 +334,7 @@ impl Connection {
         call.request.call.get_shard(ShardMap::new(&self.router.layout), is_split)
     }
 
-    /// Takes the receipt, the claim and the tokens out of `response`.
+    /// Takes the receipt and the tokens out of `response`.
     fn unwrap_response(&self, call: &mut PendingCall, response: Response) -> Response {
         let response = match response {
             Response::WithTime(inner, node_time) => {
@@ -367,13 +343,10 @@ impl Connection {
             }
             response => response,
         };
-        let (mut response, receipt) = match response {
+        let (response, receipt) = match response {
             Response::WithReceipt(inner, receipt) => (*inner, Some(receipt)),
             response => (response, None),
         };
-        if let Response::WithClaim(inner, session) = response {
-            (response, call.claim) = (*inner, Some(session));
-        }
         let response = self.tokens.take_tokens(response);
         if let Some(receipt) = receipt {
             self.receipts.add_receipt(receipt);

@@ -122,11 +122,10 @@ impl Client {
     async fn renew_handle_leases(self) {
         loop {
             self.get_runtime().sleep(TICK_INTERVAL).await;
-            let states = self.shared.files.list_all_states();
             let buffers = self.shared.open_files.advance_ticks(|count| count % LOCATION_TICK_COUNT == FIRST_CHECK_TICK);
             let directories = self.advance_directory_leases();
             let is_idle = |leases: &HandleLeases| leases.shards.is_empty() && leases.directories.is_empty();
-            if states.is_empty() && buffers.is_empty() && is_idle(&self.shared.handle_leases.borrow()) {
+            if buffers.is_empty() && is_idle(&self.shared.handle_leases.borrow()) {
                 self.shared.handle_leases.borrow_mut().has_task = false;
                 return;
             }
@@ -140,21 +139,6 @@ impl Client {
                 let shard = self.get_home_shard(inode);
                 open_inodes.entry(shard).or_default().insert(inode);
                 due_shards.extend(lacks_lease(shard, inode).then_some(shard));
-            }
-            for state in states {
-                let (inode, tick_count) = (state.get_inode(), state.tick_count.get() + 1);
-                let shard = self.get_home_shard(inode);
-                state.tick_count.set(tick_count);
-                open_inodes
-                    .entry(shard)
-                    .or_default()
-                    .extend(state.get_locks().list_locked_inodes().into_iter().chain([inode]));
-                if tick_count >= FIRST_CHECK_TICK && lacks_lease(shard, inode) {
-                    due_shards.insert(shard);
-                }
-                if tick_count % LOCATION_TICK_COUNT == FIRST_CHECK_TICK && state.writer_count.get() > 0 {
-                    self.start_location_check(&state);
-                }
             }
             for (tick_count, inode, locked_inodes) in buffers {
                 let shard = self.get_home_shard(inode);

@@ -16,58 +16,37 @@
 //! # }
 //! ```
 
-mod appends;
 mod attributes;
 mod cache;
 mod call_permits;
 mod cancellation;
 mod client;
 mod clock_recovery;
-mod commit;
-mod commit_group;
 mod conflicts;
 mod connection;
-mod dependencies;
 mod entries;
 mod error;
-mod file;
 mod file_clock;
-mod file_state;
-mod file_table;
 mod handle_leases;
 mod hints;
 mod listing;
 mod listing_leases;
-mod location;
-mod lock_delegation;
-mod lock_set;
-mod locks;
-mod mapped_stores;
-mod mapping_claim;
 pub mod open_file;
-mod page_cache;
-mod page_reads;
 mod paths;
 mod receipts;
-mod remote_versions;
-mod revival;
-mod set_id_bits;
 mod site;
 mod slots;
 mod tokens;
-mod truncation;
-mod truncation_mark;
+mod version_changes;
 
 pub use cache::{LeasePolicy, RecallHandler};
 pub use cancellation::Cancellation;
-pub use client::Client;
+pub use client::{Client, ThreadId};
 pub use conflicts::Conflict;
-pub use dependencies::{ProcessModel, ThreadId, ThreadState, TickCounts, WaitingCall};
 pub use error::Error;
-pub use file::{File, OpenOptions};
 pub use handle_leases::DirectoryLease;
 pub use listing::Listing;
-pub use page_cache::PageCache;
+pub use open_file::{File, OpenOptions};
 pub use pandofs_chunks::{ChunkError, Snapshot};
 pub use pandofs_protocol::cache::{get_access_key, get_inode_key, get_name_key, get_owner_key};
 pub use pandofs_protocol::{

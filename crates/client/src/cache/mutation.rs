@@ -10,9 +10,7 @@
 use bytes::Bytes;
 use pandofs_protocol::cache::{CacheRequest, LeasedValue, get_access_key, get_inode_key, get_name_key};
 use pandofs_protocol::limits::{MAX_PAGE_ENTRIES, MAX_WRITER_KEY_COUNT};
-use pandofs_protocol::{
-    Call, CommitOutcome, CommitResult, Content, Create, GroupOutcome, NewContent, Rename, Reply, is_directory_inode,
-};
+use pandofs_protocol::{Call, CommitResult, Content, Create, NewContent, Rename, Reply, is_directory_inode};
 use pandofs_transport::ShardId;
 use pandofs_types::{LeaseKey, LeaseWriter};
 
@@ -80,13 +78,6 @@ impl<'a> Mutation<'a> {
             }
             Call::SetAttributes { inode, .. } | Call::SetXattr { inode, .. } | Call::RemoveXattr { inode, .. } => {
                 mutation.expect_inode_change(*inode);
-            }
-            Call::Commit(commit) => mutation.expect_inode_change(commit.inode),
-            Call::CommitGroup(commits) => {
-                commits
-                    .iter()
-                    .take(MAX_WRITER_KEY_COUNT)
-                    .for_each(|(_, commit)| mutation.expect_inode_change(commit.inode));
             }
             Call::CommitFiles(commit) => {
                 let files = commit.files.iter().take(MAX_WRITER_KEY_COUNT).filter(|file| file.version.is_some());
@@ -223,14 +214,6 @@ impl<'a> Mutation<'a> {
             {
                 self.set_attributes(*attributes, None);
                 self.set_access(attributes);
-            }
-            (Call::Commit(commit), Reply::Commit(CommitOutcome::Committed(attributes))) => {
-                self.apply_commit(commit.inode, &commit.content, attributes)?
-            }
-            (Call::CommitGroup(commits), Reply::CommitGroup(GroupOutcome::Committed(files))) => {
-                for ((_, commit), attributes) in commits.iter().zip(files).take(MAX_WRITER_KEY_COUNT) {
-                    self.apply_commit(commit.inode, &commit.content, attributes)?;
-                }
             }
             (Call::CommitFiles(commit), Reply::Commits(CommitResult::Committed(results))) => {
                 for (file, attributes) in commit.files.iter().zip(results).take(MAX_WRITER_KEY_COUNT) {

@@ -6,7 +6,7 @@
 use std::cell::{Cell, RefCell};
 use std::rc::Rc;
 
-use pandofs_protocol::{Call, FileReference, Location, OpenFile, PurgedFile};
+use pandofs_protocol::{Call, FileLocation, FileReference, Location, OpenFile, PurgedFile, Reply};
 
 use super::OpenFiles;
 use super::buffer::Buffer;
@@ -174,5 +174,16 @@ impl Client {
             }
         }
         Ok(())
+    }
+
+    pub(crate) async fn find_copy_owner(&self, inode: Inode) -> Result<Option<Inode>, Error> {
+        match self.send_call(Call::LocateCopyOwner { inode }).await? {
+            Reply::Done => Ok(None),
+            reply => expect_reply!(reply, Location).map(|owner| Some(owner.inode)),
+        }
+    }
+
+    pub(crate) async fn locate_file(&self, inode: Inode) -> Result<FileLocation, Error> {
+        expect_reply!(self.send_call(Call::LocateFile { inode, opened_at: u64::MAX, base: None }).await?, Location)
     }
 }

@@ -13,10 +13,10 @@ use pandofs_protocol::{Call, FileReference, LockHolder, LockOutcome, LockRegistr
 
 use super::Barrier;
 use super::buffer::{Activity, Buffer};
+use super::lock_set::LockSet;
 use super::lock_table::LockGroup;
 use crate::connection::PendingCall;
 use crate::error::expect_reply;
-use crate::lock_set::LockSet;
 use crate::{Client, Error, FileLock, Inode, NamespaceError};
 
 /// A change continues through an outage of this length.

@@ -8,8 +8,8 @@ use pandofs_protocol::LockRegistration;
 use tokio::sync::{Mutex, Notify};
 
 use super::buffer::Buffer;
+use super::lock_set::LockSet;
 use super::state::HandleId;
-use crate::lock_set::LockSet;
 use crate::{FileLock, Inode, LockOwner, LockRange, NamespaceError};
 
 /// Shared by the buffers of one inode, because the locks of an owner do not depend on the version that its handle reads.

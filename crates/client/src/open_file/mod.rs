@@ -22,6 +22,7 @@ mod fencing;
 mod file;
 mod location;
 mod lock_calls;
+mod lock_set;
 mod lock_table;
 mod locks;
 mod open;
@@ -39,6 +40,7 @@ mod write_order;
 
 pub use self::edit::Edit;
 pub use self::file::File;
+pub use self::open::OpenOptions;
 pub use self::page_cache::{InodeLock, PageCache, WHOLE_FILE};
 pub use self::shared_file::SharedFile;
 pub use self::state::{EditVerdict, Level};

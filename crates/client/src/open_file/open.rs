@@ -15,14 +15,36 @@ use super::buffer::{Activity, Buffer};
 use super::state::AccessEvent;
 use super::write_order::Barrier;
 use crate::error::expect_reply;
-use crate::file_table::Epoch as ChangeEpoch;
-use crate::{AccessMask, Attributes, ChunkError, Client, Error, FileKind, Inode, NamespaceError, OpenOptions};
+use crate::version_changes::ChangeCount;
+use crate::{AccessMask, Attributes, ChunkError, Client, Error, FileKind, Inode, NamespaceError};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct OpenOptions {
+    /// The permissions to check. [`AccessMask::EXECUTE`] also allows reading, and keeps the handle on its version.
+    pub access: AccessMask,
+    /// `O_TRUNC`. See [`File::set_size`].
+    pub truncate: bool,
+    /// `O_EXCL`, for [`Client::create_and_open`].
+    pub exclusive: bool,
+    /// Whether the handle will be [mappable](File::attach_cache), so that the open asks for [`Level::Map`](super::Level::Map).
+    pub claims_mapping: bool,
+}
+
+impl OpenOptions {
+    pub const READ: Self = Self { access: AccessMask::READ, truncate: false, exclusive: false, claims_mapping: false };
+    pub const WRITE: Self = Self { access: AccessMask::WRITE, ..Self::READ };
+    pub const READ_WRITE: Self = Self { access: AccessMask::READ_WRITE, ..Self::READ };
+
+    pub fn get_required_access(self) -> AccessMask {
+        AccessMask(self.access.0 | if self.truncate { AccessMask::WRITE.0 } else { 0 })
+    }
+}
 
 /// Reserves the id of a buffer that a request names before it exists. Its recalls wait until this is dropped.
 struct Opening {
     client: Client,
     id: BufferId,
-    change_epoch: ChangeEpoch,
+    change_count: ChangeCount,
     /// The file of the request, and what the leader has granted to it, with the time of the request.
     inode: Option<Inode>,
     grant: Option<(FileGrant, Duration)>,
@@ -34,7 +56,13 @@ impl Opening {
         let id = BufferId(table.allocate_ticket());
         client.shared.connection.uses_file_clock.set(true);
         table.opening_ids.borrow_mut().insert(id, Sequence::default());
-        Self { client: client.clone(), id, change_epoch: client.shared.files.get_epoch(), inode: None, grant: None }
+        Self {
+            client: client.clone(),
+            id,
+            change_count: client.shared.version_changes.get_count(),
+            inode: None,
+            grant: None,
+        }
     }
 
     /// Reads the file, checks `access`, and obtains the level that the handle will probably need.
@@ -63,7 +91,7 @@ impl Opening {
         }
         match self.grant.as_ref().and_then(|(grant, _)| grant.visible.clone()) {
             Some(file) => Ok(file),
-            None => Ok(sender.fetch_permitted_file(inode, mask, false).await?.0),
+            None => sender.fetch_permitted_file(inode, mask).await,
         }
     }
 
@@ -80,7 +108,7 @@ impl Opening {
         let is_delegated_elsewhere = self.grant.as_ref().is_some_and(|(grant, _)| grant.is_delegated_elsewhere);
         let mut refreshed_ids = Vec::new();
         let mut handle = loop {
-            let is_current = !client.shared.files.has_changed_since(inode, self.change_epoch);
+            let is_current = !client.shared.version_changes.has_changed_since(inode, self.change_count);
             let mut buffers = client.shared.open_files.list_buffers(inode).into_iter();
             if let Some(buffer) = buffers.find(|buffer| !refreshed_ids.contains(&buffer.id)) {
                 refreshed_ids.push(buffer.id);
@@ -92,7 +120,7 @@ impl Opening {
                 handle.buffer.origin.copy_of.set(copy_of);
                 break handle;
             } else {
-                (self.change_epoch, self.grant) = (client.shared.files.get_epoch(), None);
+                (self.change_count, self.grant) = (client.shared.version_changes.get_count(), None);
                 file = client.fetch_file(inode, access, true).await?;
             }
         };
@@ -142,6 +170,21 @@ impl Drop for Opening {
 }
 
 impl Client {
+    /// Also returns a deleted file. Otherwise a reader could fail on a name that a rename has replaced atomically.
+    pub(crate) async fn fetch_permitted_file(&self, inode: Inode, mask: AccessMask) -> Result<OpenFile, Error> {
+        match self.fetch_file(inode, mask, false).await {
+            Err(Error::Namespace(NamespaceError::StaleInode)) => {
+                let file = self.fetch_file(inode, mask, true).await?;
+                self.check_access(file.attributes.inode, mask).await.map(|()| file)
+            }
+            result => result,
+        }
+    }
+
+    async fn fetch_file(&self, inode: Inode, mask: AccessMask, is_open: bool) -> Result<OpenFile, Error> {
+        expect_reply!(self.send_call(Call::Open { inode, mask, is_open }).await?, File)
+    }
+
     fn is_open_cached(&self, inode: Inode, mask: AccessMask) -> bool {
         let (shard, call) = (self.get_home_shard(inode), Call::Open { inode, mask, is_open: false });
         self.shared
@@ -180,11 +223,11 @@ impl Buffer {
     }
 }
 
-impl File {
+impl Client {
     /// As in POSIX, this succeeds if the file has lost its last name since `inode` was looked up. It waits for the file's
     /// delegation only to truncate it.
-    pub async fn open(client: &Client, inode: Inode, options: OpenOptions) -> Result<Self, Error> {
-        let (mut opening, lease) = (Opening::start(client), client.start_open(client.get_home_shard(inode)));
+    pub async fn open_file(&self, inode: Inode, options: OpenOptions) -> Result<File, Error> {
+        let (mut opening, lease) = (Opening::start(self), self.start_open(self.get_home_shard(inode)));
         let file = opening.fetch_file(&lease.client, inode, options).await?;
         let handle = opening.create_handle(file, options.get_required_access()).await?;
         drop(lease);
@@ -195,17 +238,17 @@ impl File {
     }
 
     /// `open(O_CREAT)`. `mode` applies only if the file is created.
-    pub async fn create(
-        client: &Client,
+    pub async fn create_and_open(
+        &self,
         parent: Inode,
         name: &[u8],
         mode: u16,
         options: OpenOptions,
-    ) -> Result<Self, Error> {
-        let start_lease = || client.start_open(client.shared.connection.get_entry_shard(parent, name));
-        let (mut opening, lease, access) = (Opening::start(client), start_lease(), options.get_required_access());
-        let (may_map, sent_at) = (options.claims_mapping, client.get_runtime().get_monotonic_time());
-        let request = NewDelegation { buffer: opening.id, ticket: client.shared.open_files.allocate_ticket(), may_map };
+    ) -> Result<File, Error> {
+        let start_lease = || self.start_open(self.shared.connection.get_entry_shard(parent, name));
+        let (mut opening, lease, access) = (Opening::start(self), start_lease(), options.get_required_access());
+        let (may_map, sent_at) = (options.claims_mapping, self.get_runtime().get_monotonic_time());
+        let request = NewDelegation { buffer: opening.id, ticket: self.shared.open_files.allocate_ticket(), may_map };
         let delegation = (access.0 & AccessMask::WRITE.0 != 0).then_some(request);
         let (name, file) = (Bytes::copy_from_slice(name), NewFile::Regular(NewContent::EMPTY));
         let create = Create {
@@ -235,9 +278,9 @@ impl File {
         }
         let handle = match opening.create_handle(file.clone(), access).await {
             // The file exists now, so the call must succeed. The first use of the handle repeats the refresh.
-            Err(_) if is_created => match client.shared.open_files.find_buffer(file.attributes.inode) {
-                Some(buffer) => Self::new(client, buffer, access),
-                None => Opening::start(client).register_buffer(file, access)?,
+            Err(_) if is_created => match self.shared.open_files.find_buffer(file.attributes.inode) {
+                Some(buffer) => File::new(self, buffer, access),
+                None => Opening::start(self).register_buffer(file, access)?,
             },
             result => result?,
         };
@@ -249,14 +292,14 @@ impl File {
     }
 
     /// Changes the size of a file, and commits it.
-    pub async fn truncate(client: &Client, inode: Inode, size: u64) -> Result<Attributes, Error> {
-        let file = Self::open(client, inode, OpenOptions::WRITE).await?;
+    pub async fn truncate_file(&self, inode: Inode, size: u64) -> Result<Attributes, Error> {
+        let file = self.open_file(inode, OpenOptions::WRITE).await?;
         file.set_size(size).await?;
         match file.release_handle().await {
             Ok(()) => Ok(Attributes { inode, ..file.get_known_attributes() }),
             // Other handles keep the edit.
             Err(error) if file.buffer.is_savable() && error != ChunkError::FileTooLarge.into() => {
-                Err(client.mark_outcome_unknown(inode, error))
+                Err(self.mark_outcome_unknown(inode, error))
             }
             Err(error) => Err(error),
         }

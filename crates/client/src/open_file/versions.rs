@@ -140,6 +140,6 @@ impl Buffer {
     /// Outdates the replies to all earlier requests for the file.
     pub fn record_base_change(&self) {
         self.base_change_count.update(|count| count + 1);
-        self.client.shared.files.record_change(self.get_inode());
+        self.client.shared.version_changes.record_change(self.get_inode());
     }
 }

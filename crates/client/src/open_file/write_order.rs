@@ -138,6 +138,11 @@ impl Client {
         self.wait_for_barrier(Barrier { goal: Goal::AllFiles, collects_stores: true }).await
     }
 
+    /// Saves the edits on which a rename by this user would depend.
+    pub async fn sync_earlier_edits(&self) -> Result<(), Error> {
+        self.wait_for_barrier(Barrier::for_change(Some(self.credentials.uid))).await
+    }
+
     /// After an error the edits are kept, and a later call can save them.
     pub(crate) async fn wait_for_barrier(&self, barrier: Barrier) -> Result<(), Error> {
         let table = &self.shared.open_files;

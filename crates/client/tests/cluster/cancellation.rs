@@ -43,15 +43,14 @@ fn edits_are_abandoned_only_by_their_last_writer() {
         let (client, other) = (fixture.create_client(AUSTIN), fixture.create_client(AUSTIN));
         client.write_file(b"f", b"000").await.unwrap();
         let file = open_path(&client, "f", OpenOptions::WRITE).await;
-        let earlier_number = file.get_edit_number();
+        file.abandon_edits();
         file.write_at(0, b"1").await.unwrap();
-        file.abandon_edits(earlier_number);
         let second = open_path(&client, "f", OpenOptions::WRITE).await;
         second.write_at(1, b"2").await.unwrap();
-        file.abandon_edits(file.get_edit_number());
+        file.abandon_edits();
         second.close().await.unwrap();
         file.write_at(2, b"3").await.unwrap();
-        file.abandon_edits(file.get_edit_number());
+        file.abandon_edits();
         drop(file);
         fixture.sleep(Duration::from_secs(30)).await;
         assert_eq!(other.read_file(b"f").await.unwrap(), "120");
@@ -67,10 +66,10 @@ fn edits_are_discarded_once_all_writers_have_abandoned_them() {
             let mut files = join_all((0..4).map(|_| open_path(&client, "f", OpenOptions::WRITE))).await;
             // A dropped handle no longer counts as abandoned.
             let dropped_file = files.pop().unwrap();
-            dropped_file.abandon_edits(dropped_file.get_edit_number());
+            dropped_file.abandon_edits();
             drop(dropped_file);
             files[0].write_at(0, b"1").await.unwrap();
-            files[..abandoned_count].iter().for_each(|file| file.abandon_edits(file.get_edit_number()));
+            files[..abandoned_count].iter().for_each(|file| file.abandon_edits());
             fixture.sleep(Duration::from_secs(30)).await;
             assert_eq!(other.read_file(b"f").await.unwrap(), expected, "abandoned_count={abandoned_count}");
         });

@@ -48,20 +48,21 @@ fn a_reader_keeps_no_edit_of_a_failed_close() {
 }
 
 #[test]
-fn a_refused_write_back_fails_the_close_of_each_writer() {
+fn the_write_backs_of_an_outage_are_saved_after_it() {
     run_test(2, async |fixture| {
-        let (client, content) = (fixture.create_client(AUSTIN), generate_content(8 << 20));
+        let (client, mut content) = (fixture.create_client(AUSTIN), generate_content(8 << 20));
         client.write_file(b"f", &vec![0; content.len()]).await.unwrap();
         let first = open_path(&client, "f", OpenOptions::READ_WRITE).await;
         let second = open_path(&client, "f", OpenOptions::WRITE).await;
         run_during_outage(&fixture, async {
-            first.write_back_pages(0, content).await.unwrap();
+            first.write_back(0, &content).await.unwrap();
             assert!(first.sync().await.is_err());
-            assert!(first.write_back_pages(0, b"lost".into()).await.is_err());
+            first.write_back(0, b"kept").await.unwrap();
         })
         .await;
-        open_path(&client, "f", OpenOptions::WRITE).await.close().await.unwrap();
-        assert!(first.close().await.is_err() && second.close().await.is_err());
+        first.close().await.and(second.close().await).unwrap();
+        content[..4].copy_from_slice(b"kept");
+        assert!(fixture.create_client(AUSTIN).read_file(b"f").await.unwrap() == content);
     });
 }
 

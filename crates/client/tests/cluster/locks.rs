@@ -43,9 +43,7 @@ impl Fixture {
     /// Opens `f` as a mount does, which lets `client` take delegations.
     async fn open_claimed_file(&self, client: &Client) -> File {
         client.enable_cache(LeasePolicy::WhenBusy, Box::new(|_| None));
-        let mut file = open_path(client, "f", OpenOptions { claims_mapping: true, ..OpenOptions::READ_WRITE }).await;
-        assert!(file.claim_mapping().await.unwrap());
-        file
+        open_path(client, "f", OpenOptions { claims_mapping: true, ..OpenOptions::READ_WRITE }).await
     }
 
     async fn count_mutations(&self) -> u64 {
@@ -213,10 +211,10 @@ fn a_commit_that_names_a_released_holder_keeps_the_next_lock() {
         let writer = open_path(&client, "f", OpenOptions::WRITE).await;
         holder.try_lock(SHARED).await.unwrap();
         writer.write_at(0, b"1").await.unwrap();
-        let mut commit = pin!(writer.commit_edits());
+        let mut commit = pin!(writer.sync());
         fixture.start_delayed_call(commit.as_mut()).await;
         // A release does not wait for the commit of abandoned edits.
-        writer.abandon_edits(writer.get_edit_number());
+        writer.abandon_edits();
         holder.release_owner(OWNER).await.unwrap();
         holder.try_lock(SHARED).await.unwrap();
 
@@ -292,7 +290,7 @@ fn an_evicted_client_cannot_revive_a_file() {
         fixture.cluster.wait_for_replication().await;
         holder.write_at(0, b"stale").await.unwrap();
         // The node answers `Deleted` before the eviction, and the client reads that reply after a renewal has failed.
-        let mut commit = pin!(holder.commit_edits());
+        let mut commit = pin!(holder.sync());
         assert!(commit.as_mut().now_or_never().is_none());
         fixture.sleep(Duration::from_millis(100)).await;
 

@@ -58,8 +58,8 @@ fn close_of_a_locked_file_is_refused_in_time() {
     for (seed, inject_fault) in select_seeds(0..9).zip(FAULTS.into_iter().cycle()) {
         Simulation::run(seed, async |simulation| {
             let (cluster, client, _) = start_site(simulation, 3).await;
-            let mut file = client.create_and_open(Inode::ROOT, b"file", 0o644, OpenOptions::READ_WRITE).await.unwrap();
-            file.claim_mapping().await.unwrap();
+            let options = OpenOptions { claims_mapping: seed % 2 == 0, ..OpenOptions::READ_WRITE };
+            let file = client.create_and_open(Inode::ROOT, b"file", 0o644, options).await.unwrap();
             file.try_lock(crate::revival::LOCK).await.unwrap();
             file.write_at(0, b"new").await.unwrap();
             [1, 2].into_iter().for_each(|index| inject_fault(&cluster, NodeId { site: AUSTIN, index }));

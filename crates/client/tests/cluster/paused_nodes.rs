@@ -1,4 +1,4 @@
-//! A running client keeps its locks, claims and truncations through a pause of all nodes.
+//! A running client keeps its locks, delegations and truncations through a pause of all nodes.
 
 use std::time::Duration;
 
@@ -28,15 +28,17 @@ async fn pause_nodes<T>(fixture: &Fixture, duration: Duration, last_step: impl F
 
 #[test]
 fn a_pause_of_the_nodes_does_not_count_as_a_holders_silence() {
-    for (seed, is_claim) in (0..SEED_COUNT).flat_map(|seed| [(seed, false), (seed, true)]) {
+    for (seed, is_delegation) in (0..SEED_COUNT).flat_map(|seed| [(seed, false), (seed, true)]) {
         run_test(seed, async |fixture| {
             let (process, client) = fixture.create_pausable_client();
             client.write_file(b"f", b"0").await.unwrap();
-            let mut holder = open_path(&client, "f", OpenOptions::READ_WRITE).await;
-            let mut contender = open_path(&fixture.create_client(AUSTIN), "f", OpenOptions::READ_WRITE).await;
-            if is_claim {
-                assert_eq!(holder.claim_mapping().await, Ok(true));
-                assert_eq!(pause_nodes(&fixture, LOCK_LEASE * 2, contender.claim_mapping()).await, Ok(false));
+            let holder = open_path(&client, "f", OpenOptions::READ_WRITE).await;
+            let contender = open_path(&fixture.create_client(AUSTIN), "f", OpenOptions::READ_WRITE).await;
+            if is_delegation {
+                holder.write_at(0, b"1").await.unwrap();
+                pause_nodes(&fixture, LOCK_LEASE * 2, contender.write_at(1, b"2")).await.unwrap();
+                contender.close().await.and(holder.close().await).unwrap();
+                assert_eq!(client.read_file(b"f").await.unwrap(), "12");
             } else {
                 holder.try_lock(LOCK).await.unwrap();
                 assert_eq!(pause_nodes(&fixture, LOCK_LEASE * 2, contender.try_lock(LOCK)).await, Err(Error::Locked));

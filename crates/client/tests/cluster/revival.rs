@@ -187,14 +187,14 @@ fn a_revival_with_an_unknown_outcome_is_not_repeated() {
 }
 
 #[test]
-fn the_claim_on_a_mapping_follows_a_revival() {
+fn a_delegation_follows_a_revival() {
     run_test(6, async |fixture| {
-        let [mut claimant, _] = open_writers(&fixture, b"0").await;
-        assert!(claimant.claim_mapping().await.unwrap());
+        let [holder, _] = open_writers(&fixture, b"0").await;
         delete_remotely(&fixture, false).await;
-        append_and_sync(&claimant, "1").await;
-        assert!(!open_writer(&fixture).await.claim_mapping().await.unwrap());
-        claimant.close().await.unwrap();
-        assert!(open_writer(&fixture).await.claim_mapping().await.unwrap());
+        append_and_sync(&holder, "1").await;
+        holder.write_at(2, b"2").await.unwrap();
+        append_and_sync(&open_writer(&fixture).await, "3").await;
+        holder.close().await.unwrap();
+        assert_eq!(fixture.read_converged_files("").await, [("log".into(), "0123".into())]);
     });
 }

@@ -1,40 +1,17 @@
 //! No change becomes visible before the unsaved edits on which it depends.
 
 use std::cell::Cell;
-use std::rc::Rc;
 use std::time::Duration;
 
 use futures_util::future::{join, join_all, join3};
-use pandofs_client::{AttributeChanges, Client, Credentials, Error, File, Inode, OpenOptions, ProcessModel, ThreadId};
-use pandofs_runtime::LocalBoxFuture;
+use pandofs_client::{AttributeChanges, Client, Credentials, Error, File, Inode, OpenOptions, ThreadId};
 use pandofs_transport::NodeId;
 
 use crate::fixture::{AUSTIN, Fixture, MUNICH, generate_content, open_path, rename_path, run_test};
-use crate::revival::LOCK;
 
 const WRITER: ThreadId = ThreadId(1);
 const CHILD: ThreadId = ThreadId(2);
 const UNRELATED: ThreadId = ThreadId(3);
-
-struct OneChild;
-
-impl ProcessModel for OneChild {
-    fn is_descendant(&self, caller: ThreadId, writer: ThreadId) -> bool {
-        caller == writer || (caller, writer) == (CHILD, WRITER)
-    }
-
-    fn get_write_count(&self, _: ThreadId) -> LocalBoxFuture<'_, Option<u64>> {
-        Box::pin(async { Some(0) })
-    }
-
-    fn write_back_mappings(&self, _: ThreadId, _: Option<u64>) -> LocalBoxFuture<'_, ()> {
-        Box::pin(async {})
-    }
-
-    fn refresh_open_files(&self, _: ThreadId, _: u64) -> LocalBoxFuture<'_, Result<(), Error>> {
-        Box::pin(async { Ok(()) })
-    }
-}
 
 /// Creates the file in a directory of its own, so that the files of a test are on several shards.
 async fn create_log(client: &Client, name: &str) -> File {
@@ -155,7 +132,6 @@ fn a_group_with_an_unknown_outcome_is_not_repeated() {
 fn a_stream_is_committed_before_the_changes_of_any_thread() {
     run_test(3, async |fixture| {
         let (client, other) = (fixture.create_client(AUSTIN), fixture.create_client(AUSTIN));
-        client.set_process_model(Box::new(OneChild));
         let (stream, is_finished) = (create_log(&client.with_thread(WRITER), "stream").await, Cell::new(false));
         let write_stream = async {
             while !is_finished.get() {
@@ -204,45 +180,6 @@ fn a_file_that_cannot_be_saved_delays_only_its_writer() {
     });
 }
 
-#[test]
-fn a_commit_does_not_separate_the_parts_of_an_append() {
-    run_test(5, async |fixture| {
-        let (client, other) = (fixture.create_client(AUSTIN), fixture.create_client(AUSTIN));
-        let file = create_log(&client.with_thread(WRITER), "a").await;
-        let foreign = open_path(&other, "a/log", OpenOptions::WRITE).await;
-        file.append_part(b"(", true).await.unwrap();
-        let append_parts = async {
-            fixture.cluster.simulation.sleep(Duration::from_millis(20)).await;
-            foreign.append(b"-").await.and(foreign.sync().await).unwrap();
-            file.append_part(b")", false).await.unwrap();
-        };
-        join(client.with_thread(UNRELATED).create_directory(Inode::ROOT, b"d", 0o755), append_parts).await.0.unwrap();
-        file.close().await.unwrap();
-        assert_eq!(other.read_file(b"a/log").await.unwrap(), "-()");
-    });
-}
-
-#[test]
-fn a_refresh_through_the_same_handle_does_not_separate_the_parts_of_an_append() {
-    run_test(5, async |fixture| {
-        let (client, other) = (fixture.create_client(AUSTIN), fixture.create_client(AUSTIN));
-        let file = create_log(&client, "a").await;
-        let foreign = open_path(&other, "a/log", OpenOptions::WRITE).await;
-        foreign.append(b"+").await.and(foreign.sync().await).unwrap();
-        let append_parts = async {
-            file.set_thread(WRITER);
-            file.append_part(b"(", true).await.unwrap();
-            fixture.cluster.simulation.sleep(Duration::from_millis(20)).await;
-            foreign.append(b"-").await.and(foreign.sync().await).unwrap();
-            file.append_part(b")", false).await.unwrap();
-        };
-        file.set_thread(UNRELATED);
-        join(file.get_attributes(), append_parts).await.0.unwrap();
-        file.close().await.unwrap();
-        assert_eq!(other.read_file(b"a/log").await.unwrap(), "+-()");
-    });
-}
-
 /// The writer can have told another thread of its edits before it called `sync`.
 #[test]
 fn a_running_commit_delays_other_threads() {
@@ -253,7 +190,7 @@ fn a_running_commit_delays_other_threads() {
             file.append(&generate_content(3 << 20)).await.unwrap();
             let is_saved = Cell::new(false);
             let save_file = async {
-                if has_gone_on { file.commit_edits().await } else { file.sync().await }.unwrap();
+                if has_gone_on { client.commit_all().await } else { file.sync().await }.unwrap();
                 is_saved.set(true);
             };
             let change_mode = async {
@@ -263,103 +200,5 @@ fn a_running_commit_delays_other_threads() {
             };
             assert!(join(save_file, change_mode).await.1);
         }
-    });
-}
-
-#[test]
-fn neither_a_stalled_writer_nor_a_set_id_bit_separates_the_parts_of_an_append() {
-    for mode in [0o666, 0o4777] {
-        run_test(7, async |fixture| {
-            let (client, other) = (fixture.create_client(AUSTIN), fixture.create_client(AUSTIN));
-            client.set_process_model(Box::new(OneChild));
-            let inode = client.create_file(Inode::ROOT, b"log", mode, b"").await.unwrap().inode;
-            let writer = client.with_credentials(Credentials::new(1000, 1000, Vec::new())).with_thread(WRITER);
-            let file = open_path(&writer, "log", OpenOptions::WRITE).await;
-            let foreign = open_path(&other, "log", OpenOptions::WRITE).await;
-            file.append_through_cache(b"(", true, Some(0)).await.unwrap();
-            assert_eq!(other.get_attributes(inode).await.unwrap().mode, mode & 0o777);
-            let append_parts = async {
-                fixture.cluster.simulation.sleep(Duration::from_secs(1)).await;
-                foreign.append(b"-").await.and(foreign.sync().await).unwrap();
-                file.append_through_cache(b")", false, Some(1)).await.unwrap();
-            };
-            join(client.with_thread(UNRELATED).create_directory(Inode::ROOT, b"d", 0o755), append_parts)
-                .await
-                .0
-                .unwrap();
-            file.close().await.unwrap();
-            assert_eq!(other.read_file(b"log").await.unwrap(), "-()");
-        });
-    }
-}
-
-/// The commit is that of an earlier call of the writer, or of another thread without an id.
-#[test]
-fn a_commit_with_the_thread_id_of_a_running_append_waits_for_it() {
-    for thread in [WRITER, ThreadId::UNKNOWN] {
-        run_test(8, async |fixture| {
-            let (client, other) = (fixture.create_client(AUSTIN).with_thread(thread), fixture.create_client(AUSTIN));
-            client.set_process_model(Box::new(OneChild));
-            client.write_file(b"log", b"").await.unwrap();
-            let file = open_path(&client, "log", OpenOptions::WRITE).await;
-            file.append_part(b"(", true).await.unwrap();
-            let append_last_part = async {
-                fixture.sleep(Duration::from_millis(50)).await;
-                file.append_part(b")", false).await.unwrap();
-            };
-            join(client.sync_earlier_edits(), append_last_part).await.0.unwrap();
-            assert_eq!(other.read_file(b"log").await.unwrap(), "()");
-        });
-    }
-}
-
-#[test]
-fn a_full_edit_log_does_not_separate_the_parts_of_an_append() {
-    run_test(9, async |fixture| {
-        let (client, other) = (fixture.create_client(AUSTIN), fixture.create_client(AUSTIN));
-        client.write_file(b"log", b"-").await.unwrap();
-        let file = open_path(&client, "log", OpenOptions::WRITE).await;
-        for _ in 0..u16::MAX {
-            file.write_at(0, b"-").await.unwrap();
-        }
-        file.append_part(b"(", true).await.and(file.append_part(b")", false).await).unwrap();
-        file.append(b"next").await.unwrap();
-        assert_eq!(other.read_file(b"log").await.unwrap(), "-()");
-    });
-}
-
-/// Records the last thread whose open files a lock has refreshed.
-struct LockerRecorder(Rc<Cell<ThreadId>>);
-
-impl ProcessModel for LockerRecorder {
-    fn is_descendant(&self, caller: ThreadId, writer: ThreadId) -> bool {
-        caller == writer
-    }
-
-    fn write_back_mappings(&self, _: ThreadId, _: Option<u64>) -> LocalBoxFuture<'_, ()> {
-        Box::pin(async {})
-    }
-
-    fn refresh_open_files(&self, caller: ThreadId, _: u64) -> LocalBoxFuture<'_, Result<(), Error>> {
-        self.0.set(caller);
-        Box::pin(async { Ok(()) })
-    }
-}
-
-#[test]
-fn a_wait_for_a_lock_keeps_its_thread_while_another_uses_the_handle() {
-    run_test(1, async |fixture| {
-        let (client, locker) = (fixture.create_client(AUSTIN), Rc::new(Cell::new(ThreadId::UNKNOWN)));
-        client.set_process_model(Box::new(LockerRecorder(locker.clone())));
-        let file = create_log(&client.with_thread(WRITER), "a").await;
-        let holder = open_path(&fixture.create_client(AUSTIN), "a/log", OpenOptions::READ).await;
-        holder.try_lock(LOCK).await.unwrap();
-        let release_lock = async {
-            fixture.sleep(Duration::from_secs(1)).await;
-            file.set_thread(UNRELATED);
-            holder.close().await
-        };
-        assert_eq!(join(file.wait_for_lock(LOCK), release_lock).await, (Ok(()), Ok(())));
-        assert_eq!(locker.get(), WRITER);
     });
 }

@@ -70,6 +70,7 @@ fn edits_are_discarded_once_all_writers_have_abandoned_them() {
             drop(dropped_file);
             files[0].write_at(0, b"1").await.unwrap();
             files[..abandoned_count].iter().for_each(|file| file.abandon_edits());
+            files.drain(..abandoned_count);
             fixture.sleep(Duration::from_secs(30)).await;
             assert_eq!(other.read_file(b"f").await.unwrap(), expected, "abandoned_count={abandoned_count}");
         });

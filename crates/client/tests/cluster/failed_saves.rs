@@ -29,8 +29,8 @@ fn a_reader_keeps_no_edit_of_a_failed_close() {
             client.write_file(b"f", b"original").await.unwrap();
             let reader = open_path(&client, "f", OpenOptions::READ).await;
             let writer = open_path(&client, "f", OpenOptions::WRITE).await;
+            writer.write_at(0, b"refused").await.unwrap();
             run_during_outage(&fixture, async {
-                writer.write_at(0, b"refused").await.unwrap();
                 if is_dropped {
                     drop(writer)
                 } else {

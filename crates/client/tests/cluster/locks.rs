@@ -7,6 +7,7 @@ use std::time::Duration;
 use futures_util::FutureExt;
 use futures_util::future::{join, join_all};
 use pandofs_client::limits::MAX_LOCKS_PER_HOLDER;
+use pandofs_client::open_file::Level;
 use pandofs_client::{
     Client, Credentials, Error, File, FileLock, Inode, LeasePolicy, LockOwner, LockRange, NamespaceError, OpenOptions,
 };
@@ -211,10 +212,11 @@ fn a_commit_that_names_a_released_holder_keeps_the_next_lock() {
         let writer = open_path(&client, "f", OpenOptions::WRITE).await;
         holder.try_lock(SHARED).await.unwrap();
         writer.write_at(0, b"1").await.unwrap();
-        let mut commit = pin!(writer.sync());
+        let mut commit = pin!(holder.sync());
         fixture.start_delayed_call(commit.as_mut()).await;
         // A release does not wait for the commit of abandoned edits.
         writer.abandon_edits();
+        drop(writer);
         holder.release_owner(OWNER).await.unwrap();
         holder.try_lock(SHARED).await.unwrap();
 
@@ -292,7 +294,6 @@ fn an_evicted_client_cannot_revive_a_file() {
         // The node answers `Deleted` before the eviction, and the client reads that reply after a renewal has failed.
         let mut commit = pin!(holder.sync());
         assert!(commit.as_mut().now_or_never().is_none());
-        fixture.sleep(Duration::from_millis(100)).await;
 
         process.pause();
         contender.wait_for_lock(EXCLUSIVE).await.unwrap();
@@ -368,9 +369,10 @@ fn a_delegation_saves_log_writes_and_changes_no_result() {
         file.try_lock(create_range_lock(0, 0)).await.unwrap();
         for round in 0..4 {
             fixture.sleep(Duration::from_secs(3)).await;
+            file.start_edit(0..0, Level::Map).await.unwrap();
             let count = fixture.count_mutations().await;
             cycle_lock(&file, 50).await;
-            assert_eq!(fixture.count_mutations().await - count, 3);
+            assert_eq!(fixture.count_mutations().await - count, 0);
             match round {
                 0 => assert_eq!(other.find_conflicting_lock(create_range_lock(5, 5)).await, Ok(None)),
                 1 => cycle_lock(&other, 1).await,

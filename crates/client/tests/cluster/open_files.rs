@@ -22,10 +22,12 @@ fn edits_are_shared_at_once_and_published_at_close() {
         let dirty = client.lookup(Inode::ROOT, b"f").await.unwrap();
         assert_eq!(dirty.size, 3);
         assert_eq!(other.read_file(b"f").await.unwrap(), "previous content");
+        let output = other.create_file(Inode::ROOT, b"output", 0o644, b"").await.unwrap();
 
         writer.close().await.unwrap();
         assert_eq!(other.read_file(b"f").await.unwrap(), "new");
-        assert_eq!(other.lookup(Inode::ROOT, b"f").await.unwrap().mtime, dirty.mtime);
+        // `other` has read the old content after the write, so the new one must be newer than what it has built from that.
+        assert!(other.lookup(Inode::ROOT, b"f").await.unwrap().mtime > output.mtime);
     });
 }
 

@@ -74,13 +74,20 @@ fn a_pause_of_the_nodes_does_not_expire_a_truncation() {
             client.write_file(b"f", b"old").await.unwrap();
             let appender = open_path(&other, "f", OpenOptions::WRITE).await;
             let rewriter = open_path(&client, "f", TRUNCATE).await;
-            rewriter.append(b"new").await.and(appender.append(b"+").await).unwrap();
-            // This makes `appender` commit first.
+            rewriter.append(b"new").await.unwrap();
+            // This makes `appender` reach the nodes first.
             process.pause();
-            pause_nodes(&fixture, Duration::from_secs(30), appender.close()).await.unwrap();
-            process.resume();
+            let resume_process = async {
+                fixture.sleep(Duration::from_secs(5)).await;
+                process.resume();
+            };
+            pause_nodes(&fixture, Duration::from_secs(30), join(appender.append(b"+"), resume_process))
+                .await
+                .0
+                .unwrap();
+            appender.close().await.unwrap();
             rewriter.close().await.unwrap();
-            assert_eq!(other.read_file(b"f").await.unwrap(), "+new");
+            assert_eq!(other.read_file(b"f").await.unwrap(), "new+");
         });
     }
 }

@@ -155,8 +155,9 @@ fn the_writers_of_a_site_stay_on_one_version_when_a_lock_holder_keeps_an_unread_
             fixture.cluster.wait_for_replication().await;
             let appender = open_path(&fixture.create_client(AUSTIN), "f", OpenOptions::WRITE).await;
             editor.try_lock(LOCK).await.unwrap();
-            editor.write_at(0, b"E").await.unwrap();
-            appender.append(b"+").await.unwrap();
+            for is_append in [is_append_first, !is_append_first] {
+                if is_append { appender.append(b"+").await } else { editor.write_at(0, b"E").await }.unwrap();
+            }
             for file in if is_append_first { [&appender, &editor] } else { [&editor, &appender] } {
                 file.sync().await.unwrap();
             }

@@ -19,7 +19,7 @@ async fn restart_nodes(fixture: &Fixture, downtime: Duration) {
 
 #[test]
 fn a_later_append_of_another_client_survives_each_change_of_size() {
-    for (size, expected) in [(0, "appended"), (2, "olappended"), (3, "oldappended"), (4, "oldappended")] {
+    for (size, expected) in [(0, "appended"), (2, "olappended"), (3, "oldappended"), (4, "old\0appended")] {
         run_test(1, async |fixture| {
             let (client, other) = (fixture.create_client(AUSTIN), fixture.create_client(AUSTIN));
             client.write_file(b"f", b"old").await.unwrap();

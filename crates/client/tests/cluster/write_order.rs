@@ -4,7 +4,7 @@ use std::cell::Cell;
 use std::time::Duration;
 
 use futures_util::future::{join, join_all, join3};
-use pandofs_client::{AttributeChanges, Client, Credentials, Error, File, Inode, OpenOptions, ThreadId};
+use pandofs_client::{AttributeChanges, ChunkError, Client, Credentials, Error, File, Inode, OpenOptions, ThreadId};
 use pandofs_transport::NodeId;
 
 use crate::fixture::{AUSTIN, Fixture, MUNICH, generate_content, open_path, rename_path, run_test};
@@ -157,26 +157,54 @@ fn a_stream_is_committed_before_the_changes_of_any_thread() {
     });
 }
 
-/// P8: the edit cannot be saved until the rest of its file arrives.
+/// P8: the edit could not be saved until the rest of its file arrives.
 #[test]
-fn a_file_that_cannot_be_saved_delays_only_its_writer() {
+fn an_edit_that_needs_missing_data_fails_without_effect_and_delays_no_change() {
     run_test(4, async |fixture| {
         let (client, simulation) = (fixture.create_client(AUSTIN), &fixture.cluster.simulation);
         simulation.drop_wan_file_data();
         fixture.create_client(MUNICH).write_file(b"remote", &generate_content(100_000)).await.unwrap();
         simulation.sleep(Duration::from_secs(3)).await;
-        let (writer, unrelated) = (client.with_thread(WRITER), client.with_thread(UNRELATED));
-        let file = open_path(&writer, "remote", OpenOptions::WRITE).await;
-        file.write_at(0, b"x").await.unwrap();
-        let start = simulation.get_time();
-        for index in 0..10 {
-            unrelated.write_file(index.to_string().as_bytes(), b"text").await.unwrap();
-        }
-        assert!(simulation.get_time() - start < Duration::from_secs(1));
-        assert!(writer.create_directory(Inode::ROOT, b"done", 0o755).await.is_err());
-        // A writer that knows of the failure can clean up.
-        assert!(file.sync().await.is_err());
-        writer.remove_file(Inode::ROOT, b"remote").await.unwrap();
+        let file = open_path(&client, "remote", OpenOptions::WRITE).await;
+        let write_other_files = async {
+            let start = simulation.get_time();
+            for index in 0..10 {
+                client.write_file(index.to_string().as_bytes(), b"text").await.unwrap();
+            }
+            assert!(simulation.get_time() - start < Duration::from_secs(1));
+        };
+        assert_eq!(join(file.write_at(0, b"x"), write_other_files).await.0, Err(ChunkError::Unavailable.into()));
+        assert!(!file.has_unsaved_edits());
+        file.write_at(0, &[1; 100_000]).await.and(file.close().await).unwrap();
+    });
+}
+
+#[test]
+fn a_file_that_cannot_be_saved_fails_only_the_changes_of_its_users() {
+    run_test(5, async |fixture| {
+        let (client, other) = (fixture.create_client(AUSTIN), fixture.create_client(AUSTIN));
+        let directory = client.create_directory(Inode::ROOT, b"d", 0o777).await.unwrap().inode;
+        let writer = client.with_credentials(Credentials::new(1000, 1000, Vec::new()));
+        let large = writer.create_and_open(directory, b"large", 0o666, OpenOptions::WRITE).await.unwrap();
+        let marker = writer.create_and_open(directory, b"marker", 0o666, OpenOptions::WRITE).await.unwrap();
+        writer.write_file(b"d/obsolete", b"").await.unwrap();
+        fixture
+            .cluster
+            .layout
+            .list_nodes(AUSTIN)
+            .for_each(|node| fixture.cluster.get_storage(node).chunks.disk.set_capacity(0));
+        large.append(&generate_content(100_000)).await.and(marker.append(b"done").await).unwrap();
+
+        assert_eq!(writer.create_directory(directory, b"done", 0o755).await, Err(ChunkError::NoSpace.into()));
+        client.write_file(b"unrelated", b"text").await.unwrap();
+        writer.remove_file(directory, b"obsolete").await.unwrap();
+        assert_eq!(marker.sync().await, Err(ChunkError::NoSpace.into()));
+        assert_eq!(other.read_file(b"d/marker").await.unwrap(), "");
+        // A recall does not wait for it.
+        other.write_file(b"d/marker", b"other").await.unwrap();
+        // Neither does a writer that knows of the failure.
+        assert_eq!(large.sync().await, Err(ChunkError::NoSpace.into()));
+        writer.create_directory(directory, b"failed", 0o755).await.unwrap();
     });
 }
 

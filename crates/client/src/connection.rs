@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use pandofs_protocol::cache::LeasedValue;
 use pandofs_protocol::{
-    Call, HandleTicket, HolderId, Redirect, Reply, Request, Response, ShardMap, is_directory_inode,
+    Call, HandleTicket, HolderId, LOCK_LEASE, Redirect, Reply, Request, Response, ShardMap, is_directory_inode,
 };
 use pandofs_runtime::{SharedRuntime, probe};
 use pandofs_transport::{OutageDetector, REPLICA_COUNT, RouteError, Service, ShardId, ShardRouter, SiteId, Target};
@@ -28,6 +28,7 @@ use crate::{AccessMask, Attributes, Credentials, Error, Inode, NameHash, Namespa
 pub(crate) const CALL_TIMEOUT: Duration = Duration::from_secs(12);
 /// After this time without a reply, the leader is assumed to be paused or cut off, and another replica is asked.
 pub(crate) const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(1);
+const HOLDER_POLL_INTERVAL: Duration = Duration::from_millis(100);
 pub(crate) const MAX_RETRY_DELAY: Duration = Duration::from_millis(40);
 /// A rename can be redirected for each of its two parents, lack their tokens, and then go to the topology shard.
 const MAX_REDIRECT_COUNT: usize = 10;
@@ -94,8 +95,6 @@ pub(crate) struct Connection {
     pub tokens: TokenTable,
     pub holder: Cell<HolderId>,
     pub file_clock: Arc<FileClock>,
-    /// Set by the first open of a [`crate::open_file::File`]. The edits of a [`crate::File`] have the times of the host.
-    pub uses_file_clock: Cell<bool>,
     receipts: ReceiptTable,
     slots: Rc<SlotPool>,
     permits: CallPermits,
@@ -117,7 +116,6 @@ impl Connection {
             tokens: TokenTable::default(),
             receipts: ReceiptTable::default(),
             slots: SlotPool::new(client_id),
-            uses_file_clock: Cell::new(false),
             holder: Cell::new(HolderId(client_id)),
             file_clock: Arc::new(FileClock::new(runtime.get_wall_time(), runtime.get_monotonic_time())),
             permits: CallPermits::new(MAX_CONCURRENT_CALLS),
@@ -153,7 +151,7 @@ impl Connection {
 
     /// After [`Error::OutcomeUnknown`], `call` can be sent again to learn its outcome.
     pub async fn send_call(&self, call: &mut PendingCall) -> Result<Reply, Error> {
-        let result = match self.send_through_cache(call).await {
+        let result = match self.wait_for_holder(call).await {
             Err(error) if self.may_have_successor(call, error) => Box::pin(self.follow_successors(call, error)).await,
             result => result,
         };
@@ -220,6 +218,21 @@ impl Connection {
         Ok(None)
     }
 
+    /// Repeats `call` until the holder of its file's delegation has answered, or has been evicted.
+    async fn wait_for_holder(&self, call: &mut PendingCall) -> Result<Reply, Error> {
+        let deadline = self.get_runtime().get_monotonic_time() + LOCK_LEASE + ATTEMPT_TIMEOUT;
+        loop {
+            match self.send_through_cache(call).await {
+                Err(Error::Namespace(NamespaceError::ClaimantSilent))
+                    if self.get_runtime().get_monotonic_time() < deadline =>
+                {
+                    self.get_runtime().sleep(HOLDER_POLL_INTERVAL).await;
+                }
+                result => return result,
+            }
+        }
+    }
+
     async fn send_through_cache(&self, call: &mut PendingCall) -> Result<Reply, Error> {
         let Some(cache) = self.cache.get() else { return self.deliver_call(call).await };
         let Request { credentials, call: body, .. } = &call.request;
@@ -248,7 +261,7 @@ impl Connection {
     async fn deliver_call(&self, call: &mut PendingCall) -> Result<Reply, Error> {
         let mut shard = self.select_shard(call);
         call.request.holder = Some(self.holder.get());
-        call.request.min_file_time = self.uses_file_clock.get().then(|| self.file_clock.get_highest_time());
+        call.request.min_file_time = Some(self.file_clock.get_highest_time());
         tracing::trace!(call = ?call.request.call, "sending a call");
         let Some((_permit, start)) = self.permits.acquire_permit(self.get_runtime()).await else {
             return Err(call.create_timeout_error(shard));

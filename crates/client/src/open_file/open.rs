@@ -54,7 +54,6 @@ impl Opening {
     fn start(client: &Client) -> Self {
         let table = &client.shared.open_files;
         let id = BufferId(table.allocate_ticket());
-        client.shared.connection.uses_file_clock.set(true);
         table.opening_ids.borrow_mut().insert(id, Sequence::default());
         Self {
             client: client.clone(),

@@ -34,7 +34,7 @@ impl Context {
     /// this fails with `ESTALE`, and the kernel repeats the system call.
     async fn create_or_open(&self, parent: Inode, name: &Bytes, mode: u16, flags: OpenFlags) -> Result<File, Error> {
         for _ in 0..MAX_CREATE_ATTEMPT_COUNT {
-            match File::create(&self.client, parent, name, mode, to_open_flags(flags).get_open_options()).await {
+            match self.client.create_and_open(parent, name, mode, to_open_flags(flags).get_open_options()).await {
                 Err(Error::Namespace(NamespaceError::InvalidArgument)) => {}
                 result => return result,
             }

@@ -2,7 +2,6 @@
 
 use bytes::Bytes;
 use fuser::{Errno, FallocateFlags, FileHandle, FopenFlags, INodeNo, OpenFlags, WriteFlags};
-use pandofs_client::open_file::File;
 use pandofs_client::{Capabilities, Credentials, Inode, ThreadId};
 use pandofs_vfs::{Allocation, Caller, Handle, HandleId, WriteRequest};
 use std::rc::Rc;
@@ -66,8 +65,8 @@ impl Context {
         }
         let (inode, options) = (self.resolve_node(node), to_open_flags(flags).get_open_options());
         let file = match is_plain_read(flags) {
-            true => self.read_as_caller(async |client| File::open(client, inode, options).await).await?,
-            false => File::open(&self.client, inode, options).await?,
+            true => self.read_as_caller(async |client| client.open_file(inode, options).await).await?,
+            false => self.client.open_file(inode, options).await?,
         };
         let handle = self.mount.vfs.attach_opened_file(self.thread_id, node.0, file, to_open_flags(flags)).await?;
         Ok(self.register_handle(handle))

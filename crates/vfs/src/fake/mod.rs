@@ -12,7 +12,6 @@ use std::cell::RefCell;
 use std::rc::Rc;
 use std::time::Duration;
 
-use pandofs_client::open_file::File;
 use pandofs_client::{Attributes, Client};
 use pandofs_runtime::HashMap;
 
@@ -56,7 +55,7 @@ impl FakeMount {
     /// `open` with `O_CREAT`, after a lookup that has found nothing.
     pub async fn create_file(self: &Rc<Self>, thread: u32, path: &[u8], flags: OpenFlags) -> Result<Descriptor, Error> {
         let (parent, name) = self.client.resolve_parent(path).await?;
-        let file = File::create(&self.client, parent, name, 0o644, flags.get_open_options()).await?;
+        let file = self.client.create_and_open(parent, name, 0o644, flags.get_open_options()).await?;
         let handle = self.vfs.attach_created_file(thread, file, flags).await?;
         let attributes = handle.get_file().get_known_attributes();
         let inode = self.get_inode(self.vfs.record_lookup(attributes.inode, handle.get_node_id()));
@@ -77,7 +76,7 @@ impl FakeMount {
         self.deliver_attributes(&inode, inode.attribute_version.get(), found).await;
         let truncates = std::mem::take(&mut flags.options.truncate);
         let open = async {
-            let file = File::open(&self.client, found.inode, flags.get_open_options()).await?;
+            let file = self.client.open_file(found.inode, flags.get_open_options()).await?;
             Ok::<_, Error>(self.vfs.register_handle(self.vfs.attach_opened_file(thread, inode.id, file, flags).await?))
         };
         let id = self.send_request(open).await?;

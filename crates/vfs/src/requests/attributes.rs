@@ -2,7 +2,6 @@
 
 use std::time::Duration;
 
-use pandofs_client::open_file::File;
 use pandofs_client::{AttributeChanges, Attributes, Inode, OpenOptions};
 
 use crate::state::size::SizeEvent;
@@ -106,7 +105,7 @@ impl Vfs {
         inode: Inode,
         size: u64,
     ) -> Result<Attributes, Error> {
-        let file = File::open(caller.client, inode, OpenOptions::WRITE).await?;
+        let file = caller.client.open_file(inode, OpenOptions::WRITE).await?;
         let is_other_version =
             |other: &Handle| other.node.is_retired() || other.file.get_content_id() != file.get_content_id();
         if self.find_handle(node).is_some_and(|other| is_other_version(&other)) {

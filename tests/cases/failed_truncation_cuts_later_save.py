@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""The data of f has not reached munich, which is cut off. A process there overwrites one byte, and shrinks f, which fails. A second
+"""The data of f has not reached munich, which is cut off. A process there tries to overwrite one byte, and shrinks f, which fails. A second
 mount of munich then saves new content, as by `cp new f`, and the process closes its descriptor. Control: it closes before that save.
 Right outcome: f has the new content. With HEAL=1, the partition heals before the `close`."""
 
@@ -20,7 +20,8 @@ def check_content(work_directory: Path) -> Result:
     assert wait_until((first / "marker").exists, 60), "the names did not reach munich"
     cluster.run_dev("partition", "munich")
     with contextlib.suppress(OSError), (first / "f").open("r+b", buffering=0) as file:
-        file.write(b"W")
+        with contextlib.suppress(OSError):
+            file.write(b"W")
         try:
             file.truncate(2 * MIB)
             return Result(False, "ftruncate succeeded, so the data had arrived before the partition")

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""munich overwrites `table`, and is lost before its data arrives. A process at austin overwrites one byte of it, and shrinks it, which
+"""munich overwrites `table`, and is lost before its data arrives. A process at austin tries to overwrite one byte of it, and shrinks it, which
 fails. The operator runs `site retire`, and the process then closes its descriptor. Control: it closes before the retirement.
 Right outcome: `table` has the size of its last complete version, as `site retire` has reported."""
 
@@ -22,7 +22,8 @@ def check_restored_size(work_directory: Path) -> Result:
     assert wait_until((austin / "marker").exists, 60), "the names did not reach austin"
     cluster.kill_nodes(["munich-0", "munich-1", "munich-2"])
     descriptor = os.open(austin / "table", os.O_RDWR)
-    os.write(descriptor, b"W")
+    with contextlib.suppress(OSError):
+        os.write(descriptor, b"W")
     with contextlib.suppress(OSError):
         os.ftruncate(descriptor, MIB // 2)
         return Result(False, "ftruncate succeeded, so the data had arrived before the loss of munich")

@@ -1,9 +1,8 @@
 #!/usr/bin/env python3
-"""A mapping survives a change of leader if no other mount has claimed its file.
-
-One mount has an unsaved store in each of two pages, and is paused for a rolling restart. Another has the file open with
-`O_WRONLY`, which takes no claim, and saves a write to the byte of the first store. The control writes the next byte.
-"""
+"""One mount has an unsaved store in each of two pages, and is paused for a rolling restart. Another mount writes to the byte of the
+first store, which evicts the first mount. Control: the first mount continues before that write.
+Right outcome: the file has the write. Either `msync` succeeds and the file has the second store too, or it fails and a
+conflict copy has both stores."""
 
 import contextlib
 import mmap
@@ -13,7 +12,7 @@ import time
 from multiprocessing.connection import Connection
 from pathlib import Path
 
-from common import IS_CONTROL, PROCESS_CONTEXT, Cluster, Result, find_processes, run_case
+from common import IS_CONTROL, PROCESS_CONTEXT, Cluster, Result, find_processes, run_case, wait_until
 
 PAGE_BYTES = 4096
 
@@ -45,7 +44,9 @@ def check_mapping(work_directory: Path) -> Result:
         for name in cluster.get_node_pids():
             cluster.stop_node(name)
             cluster.run_dev("node start", name)
-        os.pwrite(other_descriptor, b"B", 1 if IS_CONTROL else 0)
+        if IS_CONTROL:
+            os.kill(mount_pid, signal.SIGCONT)
+        os.pwrite(other_descriptor, b"B", 0)
         os.fsync(other_descriptor)
     finally:
         os.kill(mount_pid, signal.SIGCONT)
@@ -53,9 +54,10 @@ def check_mapping(work_directory: Path) -> Result:
     time.sleep(3)
     connection.send(None)
     is_saved = connection.recv()
-    content = other_path.read_bytes().replace(b"0", b"")
-    summary = f"`msync` has {is_saved=} after {pause_seconds=:.1f}, and the file has {content=}"
-    return Result(is_saved and content.endswith(b"C"), summary)
+    expected = [b"BC"] if is_saved else [b"B", b"AC"]
+    wait_until(lambda: len(os.listdir(other_path.parent)) == len(expected), 10)
+    contents = [path.read_bytes().replace(b"0", b"") for path in sorted(other_path.parent.iterdir())]
+    return Result(contents == expected, f"`msync` has {is_saved=} after {pause_seconds=:.1f}, and the files have {contents=}")
 
 
 run_case(check_mapping)

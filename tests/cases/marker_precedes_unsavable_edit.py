@@ -1,42 +1,29 @@
 #!/usr/bin/env python3
-"""In a partition, a worker overwrites the header of a file whose data has not arrived, keeps it open, and tells its parent,
-which creates a marker. A second mount sees the marker, and examines the file. Control: the data has arrived.
-Right outcome: the marker is refused, or the mtime of the file shows the write."""
+"""The disks for chunks are full. A worker makes an edit that cannot be saved, keeps its file open, and tells its parent,
+which creates a marker. A second mount sees the marker, and examines the file. Control: the disks have space.
+Right outcome: the marker is refused and does not exist, or the size of the file shows the write."""
 
-import os
-import time
 from pathlib import Path
 
-from common import IS_CONTROL, MIB, PROCESS_CONTEXT, Cluster, Result, run_case, wait_until
-
-FILE_BYTES = 16 * MIB
+from common import IS_CONTROL, Result, run_case
+from unsavable_files import EDIT_BYTES, fill_chunk_disk, start_cluster_with_chunk_disk, start_editor
 
 
 def check_order(work_directory: Path) -> Result:
-    cluster = Cluster(work_directory, "--sites 2 --shards 2 --mounts 2 --wan-mbit 10")
+    cluster = start_cluster_with_chunk_disk(work_directory, "--mounts 2")
     first, second = (cluster.get_mount("austin", index) for index in range(2))
     path = first / "database"
-    (cluster.get_mount("munich") / path.name).write_bytes(os.urandom(FILE_BYTES))
-    assert wait_until(lambda: path.exists() and path.stat().st_size == FILE_BYTES, 20)
-    if IS_CONTROL:
-        cluster.sync_sites()
-    cluster.run_dev("partition", "munich")
-    old_mtime, has_written = path.stat().st_mtime_ns, PROCESS_CONTEXT.Event()
-
-    def edit_file() -> None:
-        os.pwrite(os.open(path, os.O_WRONLY), b"header", 0)
-        has_written.set()
-        time.sleep(200)
-
-    PROCESS_CONTEXT.Process(target=edit_file).start()
-    assert has_written.wait(20)
+    path.write_bytes(b"old")
+    if not IS_CONTROL:
+        fill_chunk_disk(cluster)
+    start_editor(path, 0)
     try:
         (first / "done").mkdir()
     except OSError as error:
-        return Result(True, f"the marker was refused: {error}")
+        return Result(not (second / "done").exists(), f"the marker was refused: {error}")
     assert (second / "done").exists()
-    has_edit = (second / path.name).stat().st_mtime_ns != old_mtime
+    has_edit = (second / path.name).stat().st_size == EDIT_BYTES
     return Result(has_edit, f"beside the marker, has_edit={has_edit}")
 
 
-run_case(check_order)
+run_case(check_order, needs_root=True)

@@ -1,9 +1,10 @@
 #!/usr/bin/env python3
-"""munich overwrites `table` and `output`, and is lost before their data arrives. One process at austin overwrites the first page
+"""munich overwrites `table` and `output`, and is lost before their data arrives. One process at austin tries to overwrite the first page
 of `table`, opens `output` with O_TRUNC, writes a line, and keeps both open. The operator then runs `site retire`.
 Control: the process leaves `table` alone.
 Right outcome: `site retire` succeeds, and `output` is readable afterwards."""
 
+import contextlib
 import os
 import time
 from pathlib import Path
@@ -24,7 +25,8 @@ def check_retirement(work_directory: Path) -> Result:
     cluster.kill_nodes(["munich-0", "munich-1", "munich-2"])
     if os.fork() == 0:
         if not IS_CONTROL:
-            os.pwrite(os.open(austin / "table", os.O_RDWR), bytes(4096), 0)
+            with contextlib.suppress(OSError):
+                os.pwrite(os.open(austin / "table", os.O_RDWR), bytes(4096), 0)
         os.write(os.open(austin / "output", os.O_WRONLY | os.O_TRUNC), b"new\n")
         (work_directory / "written").touch()
         time.sleep(200)

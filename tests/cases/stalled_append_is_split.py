@@ -6,12 +6,13 @@ Right outcome: the record is contiguous."""
 import mmap
 import os
 import signal
+import subprocess
 import threading
 import time
 from multiprocessing.synchronize import Event
 from pathlib import Path
 
-from common import IS_CONTROL, PROCESS_CONTEXT, Cluster, Result, find_processes, run_case
+from common import BINARY, IS_CONTROL, PROCESS_CONTEXT, Cluster, Result, find_processes, run_case, wait_until
 
 STALL_SECONDS = 1 if IS_CONTROL else 4
 BUFFERS = [b"a" * 10] * 256
@@ -33,6 +34,12 @@ def append_record(path: Path, source_path: Path, source_mount_pid: int, has_star
 def check_record(work_directory: Path) -> Result:
     cluster = Cluster(work_directory, "--sites 1 --shards 2 --mounts 3")
     first, second, third = (cluster.get_mount("austin", index) for index in range(3))
+    if os.environ.get("PID_NAMESPACE") == "1":
+        first = work_directory / "container"
+        first.mkdir()
+        command = [BINARY, "mount", "--cluster", cluster.directory, "--site", "austin", "--foreground", first]
+        subprocess.Popen(["unshare", "--pid", "--fork", *command], stderr=subprocess.DEVNULL)
+        assert wait_until(first.is_mount, 20)
     (first / "log").touch()
     (first / "source").write_bytes(LAST_BUFFER)
     (mount_pid,), has_started = find_processes(third), PROCESS_CONTEXT.Event()

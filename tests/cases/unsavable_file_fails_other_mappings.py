@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
-"""In a partition, one user at austin overwrites a byte of a file whose data has not arrived, and keeps it open. A second
-user, who never touches that file, writes a new local file through a shared mapping, as linkers do, and closes it.
+"""The disks for chunks are full. One user has an edit that cannot be saved, and keeps its file open. A second
+user, who never touches that file, writes a new small file through a shared mapping, as linkers do, and closes it.
 Control: the second user calls pwrite. Right outcome: close succeeds, and the file has its content."""
 
 import mmap
@@ -8,33 +8,14 @@ import os
 import time
 from pathlib import Path
 
-from common import IS_CONTROL, MIB, PROCESS_CONTEXT, Cluster, Result, run_as_user, run_case, wait_until
-
-WRITER_UID = 1000
-OTHER_UID = 1001
-FILE_BYTES = 32 * MIB
+from common import IS_CONTROL, Result, run_case
+from unsavable_files import OTHER_UID, create_unsavable_file
 
 
 def check_output(work_directory: Path) -> Result:
-    cluster = Cluster(work_directory, "--sites 2 --shards 2 --wan-mbit 10")
-    austin, munich = cluster.get_mount("austin"), cluster.get_mount("munich")
-    path = austin / "database"
-    run_as_user(OTHER_UID, "mkdir", austin / "home")
-    run_as_user(WRITER_UID, "sh", "-c", f"umask 077; head -c {FILE_BYTES} /dev/urandom >database", cwd=munich)
-    assert wait_until(lambda: path.exists() and path.stat().st_size == FILE_BYTES, 20)
-    cluster.run_dev("partition", "munich")
-    has_written = PROCESS_CONTEXT.Event()
-
-    def edit_file() -> None:
-        os.setuid(WRITER_UID)
-        os.pwrite(os.open(path, os.O_WRONLY), b"x", 0)
-        has_written.set()
-        time.sleep(200)
-
-    PROCESS_CONTEXT.Process(target=edit_file).start()
-    assert has_written.wait(20)
+    austin = create_unsavable_file(work_directory)
     os.setuid(OTHER_UID)
-    output_path, expected = austin / "home" / "output", b"result\n" * 1000
+    output_path, expected = austin / "home" / "output", b"result\n" * 500
     descriptor = os.open(output_path, os.O_RDWR | os.O_CREAT, 0o644)
     os.ftruncate(descriptor, len(expected))
     if IS_CONTROL:

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """A mount of austin maps a file for writing. Munich removes it, and the next `msync` revives it. 5 s later, a second mount of austin
 maps it for writing too. Control: munich does not remove the file.
-Right outcome: the second `mmap` fails, because one mount at a time can map a file for writing."""
+Right outcome: both mappings show one file, so an increment through each gives a count of 2."""
 
 import mmap
 import os
@@ -23,15 +23,13 @@ def check_second_mapping(work_directory: Path) -> Result:
     first[1] = 1
     first.flush()
     time.sleep(5)
-    try:
-        second = mmap.mmap(os.open(other_austin / "counter", os.O_RDWR), 2)
-    except OSError as error:
-        return Result(True, f"the second mmap failed: {error.strerror}")
+    second = mmap.mmap(os.open(other_austin / "counter", os.O_RDWR), 2)
     for mapping in first, second:
         mapping[0] += 1
     for mapping in first, second:
         mapping.flush()
-    return Result(False, f"both mounts have mapped the file; counter={(austin / 'counter').read_bytes()[0]} after 2 increments")
+    contents = [first[:], second[:], (austin / "counter").read_bytes(), (other_austin / "counter").read_bytes()]
+    return Result(set(contents) == {b"\2\1"} and os.listdir(austin) == ["counter"], f"{contents=}, names={os.listdir(austin)}")
 
 
 run_case(check_second_mapping)

@@ -6,6 +6,7 @@
 //! | What happens in a run | `workload`, `faults`, `membership`, `site_change`, `stale_maps` |
 //! | What is checked at every commit | `recorder`, `history_reads`, `replay` |
 //! | What is checked after the faults | `convergence`, `workload` |
+//! | Separate runs, in which mounts share open files | [`open_files`] |
 //! | What many runs have reached | `coverage`, `summary` |
 
 mod convergence;
@@ -13,6 +14,7 @@ mod coverage;
 mod faults;
 mod history_reads;
 mod membership;
+pub mod open_files;
 mod random;
 mod recorder;
 mod replay;

@@ -13,7 +13,7 @@ use std::{panic, thread};
 
 use clap::Parser;
 use pandofs_runtime::probe::ARE_PROBES_ENABLED;
-use pandofs_simulator::{Summary, run_seed};
+use pandofs_simulator::{PROBES, Summary, open_files, run_seed};
 use tracing_subscriber::EnvFilter;
 
 #[global_allocator]
@@ -32,6 +32,9 @@ struct Arguments {
     /// How many seeds run at once [default: the number of cores]
     #[arg(long, value_parser = clap::value_parser!(u16).range(1..))]
     threads: Option<u16>,
+    /// Run one site whose mounts share open files, with locks, appends and mappings
+    #[arg(long)]
+    open_files: bool,
     /// Start no more seeds after a failure
     #[arg(long)]
     stop_at_failure: bool,
@@ -72,10 +75,11 @@ fn start_watchdog(seed: u64) -> mpsc::Sender<()> {
 }
 
 /// Exits at the first failure, without running the destructors of a broken simulation.
-fn run_worker(seeds: Range<u64>) {
+fn run_worker(arguments: Arguments) {
     let filter = EnvFilter::builder().with_default_directive(tracing::level_filters::LevelFilter::OFF.into());
     tracing_subscriber::fmt().with_env_filter(filter.from_env_lossy()).without_time().with_writer(io::stderr).init();
-    for seed in seeds {
+    let run_seed = if arguments.open_files { open_files::run_seed } else { run_seed };
+    for seed in arguments.seeds {
         panic::set_hook(Box::new(move |panic| {
             print_json(&create_failure(seed, panic.to_string().replace('\n', " ")));
             std::process::exit(0);
@@ -88,9 +92,10 @@ fn run_worker(seeds: Range<u64>) {
 }
 
 /// Passes the summary of each seed to `report`, and starts another worker after each failure.
-fn run_batch(mut seeds: Range<u64>, report: impl Fn(Summary)) -> io::Result<()> {
+fn run_batch(arguments: &Arguments, mut seeds: Range<u64>, report: impl Fn(Summary)) -> io::Result<()> {
     while !seeds.is_empty() {
         let mut command = Command::new(std::env::current_exe()?);
+        command.args(arguments.open_files.then_some("--open-files"));
         let mut worker = command.args(["--worker", &format!("{seeds:?}")]).stdout(Stdio::piped()).spawn()?;
         for line in BufReader::new(worker.stdout.take().expect("stdout is piped")).lines() {
             report(serde_json::from_str(&line?)?);
@@ -121,7 +126,7 @@ fn run_seeds(arguments: &Arguments) -> io::Result<Summary> {
     };
     let thread_count = arguments.threads.map_or(thread::available_parallelism()?.get(), usize::from);
     thread::scope(|scope| {
-        let run_batches = || std::iter::from_fn(take_batch).try_for_each(|batch| run_batch(batch, report));
+        let run_batches = || std::iter::from_fn(take_batch).try_for_each(|batch| run_batch(arguments, batch, report));
         let threads: Vec<_> = (0..thread_count).map(|_| scope.spawn(run_batches)).collect();
         threads.into_iter().try_for_each(|thread| thread.join().expect("no thread panics"))
     })?;
@@ -135,12 +140,13 @@ fn main() -> io::Result<ExitCode> {
         return Ok(ExitCode::from(2));
     }
     if arguments.worker {
-        run_worker(arguments.seeds);
+        run_worker(arguments);
         return Ok(ExitCode::SUCCESS);
     }
     let summary = run_seeds(&arguments)?;
-    println!("{summary}; {:.0?} elapsed", start_time.elapsed());
-    let problems = summary.list_coverage_problems();
+    let probes = if arguments.open_files { open_files::PROBES } else { PROBES };
+    println!("{}; {:.0?} elapsed", summary.format_report(probes), start_time.elapsed());
+    let problems = summary.list_coverage_problems(probes);
     problems.iter().for_each(|problem| println!("{problem}"));
     Ok(if summary.failures.is_empty() && problems.is_empty() { ExitCode::SUCCESS } else { ExitCode::FAILURE })
 }

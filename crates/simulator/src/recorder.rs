@@ -38,16 +38,20 @@ pub struct SiteHistory {
     pub history_reads: Vec<(u64, Rows)>,
 }
 
+type Observer = dyn FnMut(&dyn Any);
+
 #[derive(Default)]
 struct Recording {
     histories: Vec<SiteHistory>,
     probe_counts: HashMap<&'static str, u64>,
+    observers: Vec<Box<Observer>>,
     commit_waiter: Option<(SiteId, oneshot::Sender<()>)>,
 }
 
 impl Recording {
     fn record_probe(&mut self, name: &'static str, value: &dyn Any) {
         *self.probe_counts.entry(name).or_default() += 1;
+        self.observers.iter_mut().for_each(|observe| observe(value));
         let Some(AppliedCommit { site, shard, transaction, timestamp, writes }) = value.downcast_ref() else { return };
         let writes: Vec<_> = writes.iter().filter(|write| write.get_key()[0] < FIRST_RESERVED_TAG).cloned().collect();
         if writes.is_empty() || site.to_index() >= self.histories.len() {
@@ -95,6 +99,15 @@ impl Recorder {
 
     pub fn add_history_read(&self, site: SiteId, timestamp: u64, rows: Rows) {
         self.0.borrow_mut().histories[site.to_index()].history_reads.push((timestamp, rows));
+    }
+
+    /// `observer` gets the value of each later probe.
+    pub fn add_observer(&self, observer: impl FnMut(&dyn Any) + 'static) {
+        self.0.borrow_mut().observers.push(Box::new(observer));
+    }
+
+    pub fn get_probe_counts(&self) -> BTreeMap<&'static str, u64> {
+        self.0.borrow().probe_counts.clone().into_iter().collect()
     }
 
     pub fn get_probe_count(&self, name: &str) -> u64 {

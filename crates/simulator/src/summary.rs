@@ -1,12 +1,11 @@
 //! The results of many seeds.
 
 use std::collections::BTreeMap;
-use std::fmt;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Outcome, PROBES};
+use crate::{Outcome, PROBES, open_files};
 
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub struct Summary {
@@ -46,26 +45,26 @@ impl Summary {
         }
     }
 
-    /// One message for each probe that a run of this size must have reached but has not, and for each unlisted probe.
-    pub fn list_coverage_problems(&self) -> Vec<String> {
-        let missed = PROBES.iter().filter(|(name, seed_count)| {
+    /// One message for each of `probes` that a run of this size must have reached but has not, and for each unlisted probe.
+    pub fn list_coverage_problems(&self, probes: &[(&str, u64)]) -> Vec<String> {
+        let missed = probes.iter().filter(|(name, seed_count)| {
             self.passed_seed_count >= *seed_count && !self.probe_seed_counts.contains_key(*name)
         });
-        let unlisted = self.probe_seed_counts.keys().filter(|name| PROBES.iter().all(|(listed, _)| listed != name));
+        let unlisted = self
+            .probe_seed_counts
+            .keys()
+            .filter(|name| PROBES.iter().chain(open_files::PROBES).all(|(listed, _)| listed != name));
         let missed = missed.map(|(name, _)| format!("no seed has reached the probe {name}"));
         missed.chain(unlisted.map(|name| format!("the probe {name} is not listed in `PROBES`"))).collect()
     }
-}
 
-impl fmt::Display for Summary {
-    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        writeln!(formatter, "{:>8}  probe", "seeds")?;
-        for (name, _) in PROBES {
-            writeln!(formatter, "{:>8}  {name}", self.probe_seed_counts.get(*name).unwrap_or(&0))?;
-        }
-        write!(
-            formatter,
-            "{} seeds passed, {} failed; {:.0?} simulated, {} states checked, longest convergence {:.1?} (seed {})",
+    /// For each of `probes`, how many seeds have reached it, and then the totals.
+    pub fn format_report(&self, probes: &[(&str, u64)]) -> String {
+        let format_row =
+            |(name, _): &(&str, u64)| format!("{:>8}  {name}\n", self.probe_seed_counts.get(*name).unwrap_or(&0));
+        let table = format!("{:>8}  probe\n{}", "seeds", String::from_iter(probes.iter().map(format_row)));
+        format!(
+            "{table}{} seeds passed, {} failed; {:.0?} simulated, {} states checked, longest convergence {:.1?} (seed {})",
             self.passed_seed_count,
             self.failures.len(),
             self.simulated_time,

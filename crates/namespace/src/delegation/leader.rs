@@ -14,11 +14,11 @@ use pandofs_transport::ShardId;
 use serde::{Deserialize, Serialize};
 use tokio::sync::Notify;
 
-use super::Candidate;
 use super::lock_queue::LockQueues;
 use super::machine::{Actions, Decision, Event, Machine, Signal, Wait};
 use super::row::{KEY_PREFIX, decode_key};
-use crate::application::{NodeState, get_written_value};
+use super::{Candidate, DelegationRow};
+use crate::application::NodeState;
 use crate::file_locks;
 use crate::pauses::Pauses;
 use crate::rows::decode_stored;
@@ -141,8 +141,8 @@ impl FileLeaders {
     pub fn observe_writes(&self, shard: ShardId, writes: &WriteBatch) {
         let Ok(leader) = self.get_leader(shard) else { return };
         for write in writes.iter() {
-            if let Some(inode) = decode_key(write.get_key()) {
-                leader.handle_event(Event::RowApplied(inode, get_written_value(&write).map(decode_stored)));
+            if let Some((inode, row)) = DelegationRow::decode_write(&write) {
+                leader.handle_event(Event::RowApplied(inode, row));
             } else if let Some(inode) = file_locks::decode_key(write.get_key()) {
                 leader.send_signal(Signal::Locks(inode));
             }

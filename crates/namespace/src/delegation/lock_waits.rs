@@ -28,9 +28,8 @@ impl NamespaceService {
         loop {
             let (rows, now) = (self.read_applied_locks(&leader, handle, wait.holder)?, leader.get_time());
             let inode = rows[0].inode;
-            if leader.get_machine().is_cancelled(holder, wait.ticket) {
-                return Ok(Some(wait.lock));
-            } else if queued_inode.replace(inode) != Some(inode) {
+            // The call can be a late duplicate, which must reserve nothing.
+            if queued_inode.replace(inode) != Some(inode) && !leader.get_machine().is_cancelled(holder, wait.ticket) {
                 let lifetime = leader.timeouts.get_waiter_lifetime();
                 leader.lock_queues.borrow_mut().enqueue_waiter(inode, holder, wait, now, lifetime);
             }

@@ -13,4 +13,5 @@ mod readers;
 mod row;
 
 pub(crate) use self::leader::{CommitFacts, CommitQuery, FileLeaders};
-pub(crate) use self::row::{Candidate, DelegationRow, RowChange};
+pub(crate) use self::row::{Candidate, RowChange};
+pub use self::row::{DelegationRow, PlannedVersion};

@@ -15,7 +15,7 @@ use crate::rows::decode_stored;
 pub(super) const KEY_PREFIX: &[u8] = &[SITE_LOCAL_TAG, 0x21];
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct DelegationRow {
+pub struct DelegationRow {
     pub holder: HolderId,
     pub buffer: BufferId,
     pub epoch: Epoch,
@@ -28,13 +28,22 @@ pub(crate) struct DelegationRow {
 }
 
 impl DelegationRow {
-    pub fn load<S: RowSource>(inode: Inode, source: &mut S) -> Result<Option<Self>, S::Error> {
+    pub(crate) fn load<S: RowSource>(inode: Inode, source: &mut S) -> Result<Option<Self>, S::Error> {
         Ok(source.get_row(get_file_lock(inode), &encode_key(inode))?.map(|value| decode_stored(&value)))
     }
 
     /// Whether the stored locks can lack some with which those of `locker` conflict.
     pub fn excludes_locks(&self, locker: Option<HolderId>) -> bool {
         self.may_grant_locks && Some(self.holder) != locker
+    }
+
+    /// The inverse of [`Self::create_write`]. `None` if `write` is that of another row.
+    pub fn decode_write(write: &Write<impl AsRef<[u8]>>) -> Option<(Inode, Option<Self>)> {
+        match write {
+            Write::Put { key, value } => Some((decode_key(key.as_ref())?, Some(decode_stored(value.as_ref())))),
+            Write::Delete { key } => Some((decode_key(key.as_ref())?, None)),
+            Write::Insert { .. } | Write::Delta { .. } => None,
+        }
     }
 
     /// `None` deletes the row.
@@ -53,6 +62,16 @@ fn encode_key(inode: Inode) -> Vec<u8> {
 
 pub(super) fn decode_key(key: &[u8]) -> Option<Inode> {
     Some(Inode(u64::from_be_bytes(key.strip_prefix(KEY_PREFIX)?.try_into().ok()?)))
+}
+
+/// The value of a probe: a run of the transaction with `timestamp` has accepted a version.
+#[derive(Clone, Copy, Debug)]
+pub struct PlannedVersion {
+    pub timestamp: u64,
+    pub inode: Inode,
+    pub holder: Option<HolderId>,
+    pub epoch: Epoch,
+    pub base: VersionId,
 }
 
 /// A buffer that asks for a delegation.

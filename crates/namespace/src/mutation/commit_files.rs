@@ -13,7 +13,7 @@ use pandofs_runtime::probe;
 
 use super::content::CheckedCommit;
 use super::{CallResult, ComputedQuery, Mutation};
-use crate::delegation::{CommitFacts, CommitQuery, DelegationRow};
+use crate::delegation::{CommitFacts, CommitQuery, DelegationRow, PlannedVersion};
 use crate::file_locks::{FileLocks, validate_locks};
 use crate::locks::get_file_lock;
 use crate::permissions::resolve_time;
@@ -90,6 +90,10 @@ impl Mutation<'_, '_> {
         let mut plans = plans.into_iter();
         let results = files.iter().zip(checked_files).map(|(file, CheckedFile { delegation, version })| {
             let attributes = version.map(|(commit, checked)| {
+                let (timestamp, holder) = (self.transaction.get_timestamp(), self.user.holder);
+                let planned =
+                    PlannedVersion { timestamp, inode: checked.inode, holder, epoch: file.epoch, base: commit.base };
+                probe!("namespace.version_planned" with planned);
                 self.finish_commit(&commit, checked, plans.next().expect("each version has a plan"))
             });
             delegation.into_iter().for_each(|delegation| self.apply_disposition(file, *ticket, delegation));

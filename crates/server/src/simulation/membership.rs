@@ -70,7 +70,7 @@ impl SimulatedCluster {
     }
 
     /// Tells a new process about the nodes that have been added so far, as a current cluster file does.
-    pub(super) fn load_cluster_file(&self, process: &Process) {
+    pub fn load_cluster_file(&self, process: &Process) {
         for loop_index in 0..self.layout.event_loop_count {
             process.get_loop_network(loop_index).get_map_cache().set_listed_nodes(self.nodes.borrow().keys().copied());
         }

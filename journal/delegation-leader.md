@@ -33,3 +33,7 @@ commit takes its own time as mtime and ctime. Otherwise it keeps the times that 
 
 - A row that moves to a revived file kept the ticket of its grant. The leader took it for an unanswered grant, and evicted its holder after 250 ms.
 - A transaction was marked as announced only if it had watchers. A watch that started while it waited for lease recalls would have missed the change.
+- A reader got the last commit once a holder with mappings had been silent for 5 s. That returned old bytes after an `munmap`
+  (`new_leader_misses_mapped_stores`), and made a timeout imply success. A reader now waits for the holder's eviction, as it did in 0.3.0.
+- The leader refused a lock waiter's ticket once that had got its lock. A client that had to give the lock back then waited forever. The simulator
+  found it in 2 of its first 500 seeds.

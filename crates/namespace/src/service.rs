@@ -127,7 +127,9 @@ impl NamespaceService {
         if let Some(response) = self.check_purge_log(shard, &body.call).await? {
             return Ok(response);
         }
-        self.admit_request(shard, &body).await?;
+        if !self.admit_request(shard, &body).await? {
+            return Ok(Response::Error(Error::ClaimantSilent));
+        }
         self.prepare_lock_call(shard, body.holder, &body.call).await?;
         let credentials = body.call.get_only_version().map_or(body.credentials, |version| version.credentials.clone());
         let user = User::new(credentials, caller.role).with_handle_accesses(handle_accesses).with_holder(body.holder);

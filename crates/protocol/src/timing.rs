@@ -39,8 +39,8 @@ pub struct LeaderTimeouts {
     pub queue_grace: Duration,
     /// An idle holder is evicted if it stays silent for this long after a recall.
     pub idle_eviction: Duration,
-    /// A reader gets the last commit if a holder with mappings has been silent, or has not served a recall, for this long.
-    pub mapped_read: Duration,
+    /// A `stat` waits this long in one call for a holder to commit its mappings. It is then answered like a queued call.
+    pub flush: Duration,
     /// A change waits this long for a watcher.
     pub watcher: Duration,
     /// The least time between two refreshes of a watcher, if the file has too many for a change to wait for them.
@@ -57,7 +57,7 @@ impl Default for LeaderTimeouts {
             queue_poll: Duration::from_millis(600),
             queue_grace: Duration::from_millis(500),
             idle_eviction: Duration::from_millis(250),
-            mapped_read: Duration::from_secs(5),
+            flush: Duration::from_secs(5),
             watcher: Duration::from_millis(250),
             refresh_interval: Duration::from_secs(1),
             session: Duration::from_secs(60),
@@ -78,7 +78,7 @@ impl LeaderTimeouts {
             queue_poll: scale(self.queue_poll),
             queue_grace: scale(self.queue_grace),
             idle_eviction: scale(self.idle_eviction),
-            mapped_read: scale(self.mapped_read),
+            flush: scale(self.flush),
             watcher: scale(self.watcher),
             refresh_interval: scale(self.refresh_interval),
             session: scale(self.session),

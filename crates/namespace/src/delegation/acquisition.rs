@@ -40,7 +40,7 @@ impl NamespaceService {
         session: Option<SessionId>,
     ) -> Result<(Acquisition, Vec<LeasedValue>), Failure<StoreError>> {
         let (leader, holder) = (self.state.file_leaders.get_leader(shard)?, user.get_holder()?);
-        let deadline = leader.get_time() + leader.timeouts.queue_poll;
+        let mut deadline = leader.get_time() + leader.timeouts.queue_poll;
         let (mut level, mut reader) = (request.level, Reader::new(&leader, Some(holder)));
         let (file, row) = loop {
             // Nothing suspends between this read and the start of the watch, so each later change sends its recalls.
@@ -64,6 +64,9 @@ impl NamespaceService {
                     may_queue: request.may_queue,
                 }),
             };
+            if level == AccessLevel::Attributes {
+                deadline = deadline.max(leader.get_machine().get_flush_deadline(file.inode));
+            }
             match decision {
                 Decision::Proceed => break (file, None),
                 Decision::Grant(row) => break (file, Some(row)),
@@ -71,10 +74,6 @@ impl NamespaceService {
                 Decision::Busy if !request.may_queue => level = AccessLevel::Attributes,
                 Decision::ChangeRows(changes) => self.change_rows(&leader, changes).await?,
                 Decision::Wait(wait) if leader.get_time() < deadline => leader.wait_for_signal(wait, deadline).await?,
-                // A repeated call would need another flush, so it could never end if a flush outlasts `deadline`.
-                Decision::Wait(wait) if level == AccessLevel::Attributes => {
-                    leader.wait_for_signal(wait, wait.deadline).await?
-                }
                 _ => {
                     let blocking_epoch = leader.get_machine().get_row(file.inode).map(|row| row.epoch);
                     return Ok((Acquisition::Queued { blocking_epoch }, Vec::new()));

@@ -45,20 +45,36 @@ impl Drop for Reader<'_> {
 
 impl NamespaceService {
     /// Ends the silence of the request's holder, and delays a read until another holder has committed its mappings.
-    pub async fn admit_request(&self, shard: ShardId, request: &Request) -> Result<(), StoreError> {
-        let Ok(leader) = self.state.file_leaders.get_leader(shard) else { return Ok(()) };
+    /// Returns `false` if the client must repeat the request.
+    pub async fn admit_request(&self, shard: ShardId, request: &Request) -> Result<bool, StoreError> {
+        let Ok(leader) = self.state.file_leaders.get_leader(shard) else { return Ok(true) };
         if let Some(holder) = request.holder {
             leader.handle_event(Event::Heard(holder));
         }
         if let Call::Open { inode, .. } | Call::GetAttributes { inode, .. } = request.call
             && leader.get_machine().is_mapped_by_other(inode, request.holder)
         {
-            let mut reader = Reader::new(&leader, request.holder);
-            while let Decision::Wait(wait) = reader.request_read(inode, false) {
-                Box::pin(leader.wait_for_signal(wait, wait.deadline)).await?;
+            return Box::pin(self.wait_for_flush(&leader, inode, request.holder)).await;
+        }
+        Ok(true)
+    }
+
+    async fn wait_for_flush(
+        &self,
+        leader: &FileLeader,
+        inode: Inode,
+        holder: Option<HolderId>,
+    ) -> Result<bool, StoreError> {
+        let (mut reader, mut deadline) = (Reader::new(leader, holder), leader.get_time() + leader.timeouts.queue_poll);
+        loop {
+            let decision = reader.request_read(inode, false);
+            deadline = deadline.max(leader.get_machine().get_flush_deadline(inode));
+            match decision {
+                Decision::ChangeRows(changes) => self.change_rows(leader, changes).await?,
+                Decision::Wait(wait) if leader.get_time() < deadline => leader.wait_for_signal(wait, deadline).await?,
+                decision => return Ok(decision == Decision::Proceed),
             }
         }
-        Ok(())
     }
 
     /// Removes from `response` what would let `holder` use a file that another has mapped, and records the content in it.

@@ -118,7 +118,8 @@ impl LockedFile {
             file,
             number: reference.section_number,
             content,
-            has_late_edit: false, has_late_store: false,
+            has_late_edit: false,
+            has_late_store: false,
         })
     }
 
@@ -166,7 +167,7 @@ impl Section<'_> {
                 }
                 6 => {
                     file.sync().await?;
-self.record_save(true);
+                    self.record_save(true);
                 }
                 7 if process.generate_bool(50) => file.start_write_back().await,
                 7 => file.drop_clean_pages(),
@@ -192,7 +193,11 @@ self.record_save(true);
 
     fn record_save(&self, is_sync: bool) {
         self.process.log_event(format_args!("has saved its edits"));
-        assert!(!(self.has_late_edit || self.has_late_store && is_sync), "process {} has saved an edit after it lost its lock", self.process.id);
+        assert!(
+            !(self.has_late_edit || self.has_late_store && is_sync),
+            "process {} has saved an edit after it lost its lock",
+            self.process.id
+        );
         if self.is_latest() && (is_sync || !self.reference.borrow().has_unsynced_store) {
             let mut reference = self.reference.borrow_mut();
             reference.has_unsynced_store = false;

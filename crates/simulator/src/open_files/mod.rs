@@ -50,7 +50,6 @@ pub const PROBES: &[(&str, u64)] = &[
     ("namespace.delegation_evicted", 50),
     ("namespace.delegation_handed_over", 50),
     ("namespace.lock_holder_evicted", 500),
-    ("namespace.mapping_outwaited", 200),
     ("namespace.version_planned", 1),
     ("simulator.file_fenced", 500),
     ("simulator.mount_crashed", 50),

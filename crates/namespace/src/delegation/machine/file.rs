@@ -56,9 +56,17 @@ impl Holding {
         let recall =
             self.return_recall.unwrap_or_else(|| (self.send_recall(inode, kind, sessions, context), context.now));
         self.return_recall = Some(recall);
+        self.get_eviction_time(recall.1, sessions, context)
+    }
+
+    fn get_eviction_time(&self, recalled_at: Duration, sessions: &Sessions, context: &Context) -> Duration {
         let heard_at = sessions.get_heard_time(self.row.holder);
         let lease_end = heard_at + if self.row.may_map { MAP_LEASE } else { WRITE_LEASE };
-        if self.is_idle() { lease_end.min(heard_at.max(recall.1) + context.timeouts.idle_eviction) } else { lease_end }
+        if self.is_idle() {
+            lease_end.min(heard_at.max(recalled_at) + context.timeouts.idle_eviction)
+        } else {
+            lease_end
+        }
     }
 }
 
@@ -226,22 +234,31 @@ impl FileState {
             return Decision::Proceed;
         }
         let holder = holding.row.holder;
-        let first_recall_time = holding.reader_recalls.values().copied().next().unwrap_or(context.now);
-        let deadline = sessions.get_heard_time(holder).min(first_recall_time) + context.timeouts.mapped_read;
         let last_recall = holding.reader_recalls.keys().copied().next_back();
         let has_flush = last_recall.is_some_and(|last| last > request.arrival || sessions.is_undelivered(holder, last));
-        if holding.downgrade_recall.is_none() && (request.needs_pages || !has_flush && context.now < deadline) {
+        if holding.downgrade_recall.is_none() && (request.needs_pages || !has_flush) {
             let kind = if request.needs_pages { RecallKind::Downgrade } else { RecallKind::Flush };
             let sequence = holding.send_recall(self.inode, kind, sessions, context);
             holding.reader_recalls.insert(sequence, context.now);
             holding.downgrade_recall = request.needs_pages.then_some(sequence);
         }
-        if context.now >= deadline {
-            probe!("namespace.mapping_outwaited");
-            return Decision::Proceed;
-        }
+        let recalled_at = holding.reader_recalls.values().copied().next().unwrap_or(context.now);
+        let deadline = if self.is_changing_row {
+            Duration::MAX
+        } else {
+            holding.get_eviction_time(recalled_at, sessions, context)
+        };
         self.readers.insert(request.arrival);
-        Decision::Wait(Wait { signal: Signal::File(self.inode), deadline })
+        if context.now < deadline {
+            return Decision::Wait(Wait { signal: Signal::File(self.inode), deadline });
+        }
+        probe!("namespace.delegation_evicted");
+        Decision::ChangeRows(vec![self.start_row_change(None, context.now)])
+    }
+
+    /// When the oldest flush or downgrade was sent that the holder has not served.
+    pub fn get_reader_recall_time(&self) -> Option<Duration> {
+        self.holding.as_ref()?.reader_recalls.values().copied().next()
     }
 
     pub fn end_read(&mut self, request: ReadRequest, context: &mut Context) {

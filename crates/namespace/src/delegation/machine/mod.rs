@@ -298,6 +298,12 @@ impl Machine {
         self.files.get(&inode).is_some_and(|file| file.is_mapped_by_other(holder))
     }
 
+    /// Until when a `stat` waits in its call. A repeated call needs another flush, so it could not outlast a slow one.
+    pub fn get_flush_deadline(&self, inode: Inode) -> Duration {
+        let recalled_at = self.files.get(&inode).and_then(FileState::get_reader_recall_time);
+        recalled_at.map_or(Duration::ZERO, |time| time + self.timeouts.flush)
+    }
+
     pub fn has_watches(&self) -> bool {
         !self.watches.is_empty()
     }

@@ -196,3 +196,17 @@ fn an_abandoned_delegation_is_deleted_without_a_waiter() {
     let eviction = RowChange { inode: FILE, expected: Some(EPOCH), candidate: None };
     assert_eq!(fixture.send_event(Event::Sweep), Decision::ChangeRows(vec![eviction]));
 }
+
+#[test]
+fn a_reader_passes_a_silent_holder_with_mappings_only_after_its_eviction() {
+    let mut fixture = Fixture::new(true);
+    let read = fixture.create_read(false);
+    for now in [Duration::ZERO, MAP_LEASE - Duration::from_nanos(1)] {
+        fixture.now = now;
+        assert!(matches!(fixture.send_event(Event::Read(read)), Decision::Wait(_)));
+    }
+    fixture.now = MAP_LEASE;
+    assert!(matches!(fixture.send_event(Event::Read(read)), Decision::ChangeRows(_)));
+    fixture.send_event(Event::RowApplied(FILE, None));
+    assert_eq!(fixture.send_event(Event::Read(read)), Decision::Proceed);
+}

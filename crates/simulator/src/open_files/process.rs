@@ -69,7 +69,7 @@ impl Process {
                         | ClientError::OutcomeUnknown { .. }
                         | ClientError::Content(_)
                         | ClientError::Contended
-                        | ClientError::Namespace(NamespaceError::MetadataDiskFull)
+                        | ClientError::Namespace(NamespaceError::MetadataDiskFull | NamespaceError::ClaimantSilent)
                 )
         );
         probe!("simulator.file_fenced" if is_fenced);

@@ -37,3 +37,15 @@ commit takes its own time as mtime and ctime. Otherwise it keeps the times that 
   (`new_leader_misses_mapped_stores`), and made a timeout imply success. A reader now waits for the holder's eviction, as it did in 0.3.0.
 - The leader refused a lock waiter's ticket once that had got its lock. A client that had to give the lock back then waited forever. The simulator
   found it in 2 of its first 500 seeds.
+
+## Open points
+
+- The old calls (`Commit`, `CommitGroup`, `Revive`, truncation marks, mapping claims, commit reservations) ignore delegations. They must be deleted when
+  the client moves to the new ones. `ClaimantSilent` and its retry loop in the client must stay, because a `stat` beside a silent holder uses them.
+- Such a `stat` fails after 16 s if a failover or a further message has restarted the holder's lease.
+- The simulated runs of open files have one site, so they cover neither branches nor revivals.
+- No figure exists yet for appends to one log from 64 mounts.
+- The reply to a commit waits only for the refreshes of the files on its coordinator's shard.
+- Nothing limits the watches or the unserved recalls of a holder that keeps polling.
+- `abandoned_edit_keeps_its_size`, `closed_flock_fences_unrelated_file` and `exited_writer_thread_blocks_other_users` need a write to be buffered
+  before its file's data has arrived. Delegations do not allow that, so these cases need replacements.

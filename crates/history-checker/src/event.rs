@@ -3,11 +3,12 @@
 use std::fs::{self, File};
 use std::io::Write;
 use std::path::Path;
-use std::sync::Mutex;
-use std::time::{Duration, SystemTime};
+use std::sync::{LazyLock, Mutex};
+use std::time::Duration;
 
 use anyhow::{Context, Result};
 use nix::errno::Errno;
+use nix::time::ClockId;
 use serde::{Deserialize, Serialize};
 
 use crate::content::Content;
@@ -18,8 +19,25 @@ pub type Microseconds = i64;
 pub const MILLISECOND: Microseconds = 1000;
 pub const SECOND: Microseconds = 1000 * MILLISECOND;
 
+/// Passes [`get_clock_offset`] to the child processes.
+pub const CLOCK_OFFSET_VARIABLE: &str = "PANDOFS_HISTORY_CLOCK_OFFSET";
+
+/// The wall time at the start of the command, advanced by the monotonic clock. A step of the wall clock would reverse the
+/// recorded order of calls.
 pub fn get_time() -> Microseconds {
-    SystemTime::UNIX_EPOCH.elapsed().expect("the clock is after 1970").as_micros() as Microseconds
+    read_clock(ClockId::CLOCK_MONOTONIC) + get_clock_offset()
+}
+
+pub fn get_clock_offset() -> Microseconds {
+    static OFFSET: LazyLock<Microseconds> = LazyLock::new(|| {
+        let inherited = std::env::var(CLOCK_OFFSET_VARIABLE).ok().and_then(|text| text.parse().ok());
+        inherited.unwrap_or_else(|| read_clock(ClockId::CLOCK_REALTIME) - read_clock(ClockId::CLOCK_MONOTONIC))
+    });
+    *OFFSET
+}
+
+fn read_clock(clock: ClockId) -> Microseconds {
+    Duration::from(clock.now().expect("Linux has both clocks")).as_micros() as Microseconds
 }
 
 pub fn sleep_until(time: Microseconds) {

@@ -185,6 +185,7 @@ fn run_subcommand(subcommand: Subcommand) -> Result<()> {
 fn run_recorders(mounts: &[Mount], recording: &Recording, load: &Load) -> Result<()> {
     let run_recorder = |&(mount, is_for_registers): &(&Mount, bool)| {
         let mut recorder = Command::new(std::env::current_exe()?);
+        recorder.env(event::CLOCK_OFFSET_VARIABLE, event::get_clock_offset().to_string());
         recorder.args(["record-process", "--output"]).arg(&recording.output_directory);
         recorder.args([format!("--duration={}", recording.duration), format!("--seed={}", load.seed)]);
         recorder.arg(format!("--interval-ms={}", load.interval_ms)).args(is_for_registers.then_some("--registers"));
@@ -233,7 +234,7 @@ fn wait_for_equal_digests(cluster: &Cluster, writer: &EventWriter) -> Result<()>
 
 fn check_directory(history_directory: &Path, options: &CheckOptions) -> Result<()> {
     let report = check::check_history(&check::History::load(history_directory, options)?);
-    print!("{report}");
+    print!("{}", report.format_results(options));
     let failed_checks = report.get_failed_checks(options);
     ensure!(failed_checks.is_empty(), "these checks found a violation or had no case: {}", failed_checks.join(", "));
     Ok(())

@@ -9,7 +9,8 @@ use super::CheckOptions;
 use crate::event::{Microseconds, SECOND};
 
 const MAXIMUM_EXAMPLE_COUNT: usize = 5;
-const MAXIMUM_EXAMPLE_LENGTH: usize = 2000;
+/// Tools that show a log often cut long lines.
+const MAXIMUM_LINE_LENGTH: usize = 120;
 
 /// `docs/history-checker.md` states the rule of each check. The time limits come last.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, ValueEnum)]
@@ -56,6 +57,10 @@ pub enum Check {
 impl Check {
     fn is_time_limit(self) -> bool {
         self >= Self::RefusalTime
+    }
+
+    fn is_ignored(self, options: &CheckOptions) -> bool {
+        self.is_time_limit() && options.ignore_timing
     }
 
     fn get_name(self) -> String {
@@ -105,12 +110,36 @@ impl Report {
     /// Returns the names of the checks that have a violation or no case.
     pub fn get_failed_checks(&self, options: &CheckOptions) -> Vec<String> {
         let has_failed = |check: &&Check| match self.get_counts(**check) {
-            _ if check.is_time_limit() && options.ignore_timing => false,
+            _ if check.is_ignored(options) => false,
             (0, _) => !options.allow_empty.contains(check),
             (_, violation_count) => violation_count > 0,
         };
         Check::value_variants().iter().filter(has_failed).map(|check| check.get_name()).collect()
     }
+
+    /// The examples of the violations that fail the run come last, so that the end of a log has them.
+    pub fn format_results(&self, options: &CheckOptions) -> String {
+        let format_examples = |is_ignored| {
+            let tallies = self.tallies.iter().filter(|(check, _)| check.is_ignored(options) == is_ignored);
+            let prefix = if is_ignored { "ignored " } else { "" };
+            String::from_iter(tallies.flat_map(|(check, tally)| {
+                tally.examples.iter().map(|example| wrap_text(&format!("{prefix}{}: {example}", check.get_name())))
+            }))
+        };
+        format!("{}{self}{}", format_examples(true), format_examples(false))
+    }
+}
+
+/// Continues a line with an indentation, and ends the last one.
+fn wrap_text(text: &str) -> String {
+    let mut lines = vec![String::new()];
+    for word in text.split_inclusive(' ') {
+        match lines.last_mut().filter(|line| line.len() + word.len() <= MAXIMUM_LINE_LENGTH) {
+            Some(line) => line.push_str(word),
+            None => lines.push(format!("    {word}")),
+        }
+    }
+    String::from_iter(lines.iter().map(|line| format!("{}\n", line.trim_end())))
 }
 
 impl fmt::Display for Report {
@@ -133,11 +162,23 @@ impl fmt::Display for Report {
             }
             writeln!(formatter)?;
         }
-        for (check, tally) in &self.tallies {
-            for example in &tally.examples {
-                writeln!(formatter, "\n{}: {example:.MAXIMUM_EXAMPLE_LENGTH$}", check.get_name())?;
-            }
-        }
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn failing_violations_are_printed_last_and_whole_in_short_lines() {
+        let (mut report, evidence) = (Report::default(), format!("{:?}", Vec::from_iter(0..1000)));
+        report.add_violation(Check::AppendOrder, evidence.clone());
+        report.add_violation(Check::LeaseDelay, "slow".into());
+        let options = CheckOptions { ignore_timing: true, ..CheckOptions::default() };
+        let text = report.format_results(&options);
+        assert!(text.starts_with("ignored lease-delay: slow\n"), "{text}");
+        assert!(text.replace("\n   ", "").ends_with(&format!("append-order: {evidence}\n")), "{text}");
+        assert!(text.lines().all(|line| line.len() <= MAXIMUM_LINE_LENGTH), "{text}");
     }
 }

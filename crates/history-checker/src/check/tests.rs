@@ -96,7 +96,12 @@ fn create_fault_history(kind: FaultKind, operation: Operation) -> History {
 #[track_caller]
 fn assert_detected<Input>(check: Check, valid_input: Input, invalid_input: Input, create: impl Fn(Input) -> History) {
     let report = check_history(&create(valid_input));
-    assert_eq!(report.get_counts(check).1, 0, "the valid history was refused:\n{report}");
+    assert_eq!(
+        report.get_counts(check).1,
+        0,
+        "the valid history was refused:\n{}",
+        report.format_results(&CheckOptions::default())
+    );
     let report = check_history(&create(invalid_input));
     assert!(report.get_counts(check).1 > 0, "the invalid history was accepted:\n{report}");
 }

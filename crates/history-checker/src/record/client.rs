@@ -36,6 +36,7 @@ pub enum WriteMode {
     CreateNew,
 }
 
+#[derive(Clone)]
 pub struct Client<'a> {
     pub mount_name: &'a str,
     pub mount_names: &'a [String],

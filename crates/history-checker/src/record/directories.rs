@@ -5,6 +5,7 @@
 
 use std::collections::BTreeMap;
 use std::fs::File;
+use std::thread;
 
 use anyhow::Result;
 use nix::fcntl::{OFlag, openat, renameat};
@@ -14,7 +15,7 @@ use rand::RngExt;
 use rand::seq::IndexedRandom;
 
 use super::client::Client;
-use super::workloads::{create_round_random, wait_for_next_period};
+use super::workloads::create_round_random;
 use crate::event::{Call, MILLISECOND, Microseconds, SECOND, get_site, get_time, sleep_until};
 use crate::layout::{ALL_SITES, INITIAL_DIRECTORIES, UNIQUE_NAME_PREFIX, get_race_root, split_path};
 use DirectoryCall::{CreateFileIn, Make, MakeIn, Move, Remove};
@@ -22,9 +23,11 @@ use DirectoryCall::{CreateFileIn, Make, MakeIn, Move, Remove};
 const ROUND_PERIOD: Microseconds = 2 * SECOND;
 const SITE_RACE_OFFSET: Microseconds = 600 * MILLISECOND;
 const CROSS_SITE_RACE_OFFSET: Microseconds = 1400 * MILLISECOND;
-/// Handles are opened this long before a race. A client takes part only if it has them all after half of this time,
-/// because a later `open` could find a directory that the race has moved there.
-const OPEN_LEAD_TIME: Microseconds = 300 * MILLISECOND;
+/// Handles are opened this long before a race.
+const OPEN_LEAD_TIME: Microseconds = 600 * MILLISECOND;
+/// A client takes part only if it has all handles this long before the race, because a later `open` could find a
+/// directory that the race has moved there.
+const OPEN_MARGIN: Microseconds = 150 * MILLISECOND;
 const PAIR_COUNT: i64 = 4;
 const PAIR_PERIOD: Microseconds = 80 * MILLISECOND;
 const MAXIMUM_JITTER: Microseconds = 2 * MILLISECOND;
@@ -60,19 +63,33 @@ const CONFLICTING_PAIRS: [[DirectoryCall; 2]; 17] = [
     [Remove("b/d"), Move("b/d", "a/d")],
 ];
 
-pub fn run_directory_step(client: &mut Client) -> Result<()> {
-    let round = wait_for_next_period(ROUND_PERIOD);
-    let (site_root, shared_root) = (get_race_root(get_site(client.mount_name), round), get_race_root(ALL_SITES, round));
-    let turn_index = client.get_turn_index(round);
-    if turn_index == 0 {
-        create_initial_directories(client, &site_root)?;
+/// `prepared_round` is the last round for which this client has created its directories.
+pub fn run_directory_step(client: &mut Client, prepared_round: &mut i64) -> Result<()> {
+    let round = get_time() / ROUND_PERIOD + 1;
+    if std::mem::replace(prepared_round, round + 1) < round {
+        prepare_round(client, round)?;
+    }
+    sleep_until(round * ROUND_PERIOD);
+    // On a loaded machine, the preparation takes longer than the time before a race.
+    let preparer = client.clone();
+    thread::scope(|scope| {
+        let preparation = scope.spawn(|| prepare_round(&preparer, round + 1));
+        let (site_root, turn_index) = (get_race_root(get_site(client.mount_name), round), client.get_turn_index(round));
+        run_race(client, &site_root, round * ROUND_PERIOD + SITE_RACE_OFFSET, turn_index % 2)?;
+        let call_index = client.random.random_range(0..2);
+        run_race(client, &get_race_root(ALL_SITES, round), round * ROUND_PERIOD + CROSS_SITE_RACE_OFFSET, call_index)?;
+        preparation.join().expect("no thread panics")
+    })
+}
+
+fn prepare_round(client: &Client, round: i64) -> Result<()> {
+    if client.get_turn_index(round) == 0 {
+        create_initial_directories(client, &get_race_root(get_site(client.mount_name), round))?;
     }
     if client.mount_names[round as usize % client.mount_names.len()] == client.mount_name {
-        create_initial_directories(client, &shared_root)?;
+        create_initial_directories(client, &get_race_root(ALL_SITES, round))?;
     }
-    run_race(client, &site_root, round * ROUND_PERIOD + SITE_RACE_OFFSET, turn_index % 2)?;
-    let call_index = client.random.random_range(0..2);
-    run_race(client, &shared_root, round * ROUND_PERIOD + CROSS_SITE_RACE_OFFSET, call_index)
+    Ok(())
 }
 
 fn create_initial_directories(client: &Client, root: &str) -> Result<()> {
@@ -90,7 +107,7 @@ fn run_race(client: &mut Client, root: &str, start: Microseconds, call_index: us
     let mut handles = BTreeMap::new();
     for directory in INITIAL_DIRECTORIES {
         match client.open_handle(&format!("{root}{directory}"), File::options().read(true))? {
-            Some(handle) if get_time() < start - OPEN_LEAD_TIME / 2 => handles.insert(directory, handle),
+            Some(handle) if get_time() < start - OPEN_MARGIN => handles.insert(directory, handle),
             _ => return Ok(()),
         };
     }

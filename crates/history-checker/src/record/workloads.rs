@@ -44,7 +44,7 @@ const RACE_PERIOD: Microseconds = 3 * SECOND;
 const LARGE_WRITE_BYTE_RATE: f64 = 12_000.0;
 
 pub fn run_workload(mut client: Client, interval: Microseconds, end: Microseconds) -> Result<()> {
-    let (mut token_indexes, mut handles) = (BTreeMap::new(), BTreeMap::new());
+    let (mut token_indexes, mut handles, mut prepared_round) = (BTreeMap::new(), BTreeMap::new(), 0);
     while get_time() < end {
         match client.workload {
             Workload::Registers => {
@@ -60,7 +60,7 @@ pub fn run_workload(mut client: Client, interval: Microseconds, end: Microsecond
             Workload::FlagReads => run_flag_read_step(&mut client)?,
             Workload::Revivals => run_revival_step(&mut client)?,
             Workload::Attributes => run_attribute_step(&client)?,
-            Workload::Directories => run_directory_step(&mut client)?,
+            Workload::Directories => run_directory_step(&mut client, &mut prepared_round)?,
             Workload::Publications => run_publication_step(&mut client)?,
             Workload::Jobs => run_job_step(&mut client)?,
         }

@@ -50,9 +50,9 @@ pub use open_file::{File, OpenOptions};
 pub use pandofs_chunks::{ChunkError, Snapshot};
 pub use pandofs_protocol::cache::{get_access_key, get_inode_key, get_name_key, get_owner_key};
 pub use pandofs_protocol::{
-    AccessMask, AttributeChanges, Attributes, Capabilities, Capability, ChangeToken, ConflictKind, Credentials,
-    DirectoryEntry, Error as NamespaceError, FileKind, FileLock, FileTime, Inode, LockOwner, LockRange, MappedIds,
-    NameHash, PathComponent, Rename, Statistics, TimeUpdate, VersionId, XattrMode, is_directory_inode, limits,
-    mode_bits,
+    AccessMask, AttributeChanges, Attributes, BlockingHolder, Capabilities, Capability, ChangeToken, ConflictKind,
+    Credentials, DirectoryEntry, Error as NamespaceError, FileKind, FileLock, FileTime, HolderId, Inode, LockOwner,
+    LockRange, MappedIds, NameHash, PathComponent, Rename, Statistics, TimeUpdate, VersionId, XattrMode,
+    is_directory_inode, limits, mode_bits,
 };
 pub use pandofs_types::LeaseKey;

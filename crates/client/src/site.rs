@@ -3,9 +3,10 @@
 use futures_util::future::try_join_all;
 use pandofs_protocol::Call;
 use pandofs_runtime::disk::DiskUsage;
+use pandofs_transport::ShardId;
 
 use crate::error::expect_reply;
-use crate::{Client, Error, Statistics};
+use crate::{BlockingHolder, Client, Error, Statistics};
 
 impl Client {
     /// The sum over all shards, which are not read at one instant.
@@ -19,6 +20,14 @@ impl Client {
             total.tombstone_count += part.tombstone_count;
         }
         Ok(total)
+    }
+
+    /// The clients that have not returned a delegation for which others wait. Needs root.
+    pub async fn list_blocking_holders(&self) -> Result<Vec<BlockingHolder>, Error> {
+        let list_holders =
+            async |shard| expect_reply!(self.send_call(Call::ListBlockingHolders { shard }).await?, BlockingHolders);
+        let shards = self.get_router().layout.list_shards().filter(|&shard| shard != ShardId::TOPOLOGY);
+        Ok(try_join_all(shards.map(list_holders)).await?.concat())
     }
 
     /// The capacity for file data, after replication.

@@ -6,15 +6,16 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use futures_util::FutureExt;
-use futures_util::future::{Either, join, join_all, join3, select};
+use futures_util::future::{Either, join, join_all, join4, select};
 use futures_util::lock::Mutex;
-use pandofs_client::{Client, Credentials, Statistics};
+use pandofs_client::{BlockingHolder, Client, Credentials, Statistics};
 use pandofs_progress::{AuditState, SitePosition, SiteProgress, format_site_name, get_site_progress};
 use pandofs_progress::{SITE_QUERY_TIMEOUT, list_active_sites};
 use pandofs_server::{NodeStatus, get_node_status};
 use pandofs_store::import::list_unimported_sites;
 use pandofs_transport::{Layout, NodeId, ShardId, ShardRouter, SiteId, SiteMap};
 
+use crate::blocking_holders::create_holder_reports;
 use crate::throughput::{estimate_drain_seconds, sum_throughput};
 use crate::{ClusterReport, LagReport, LossReport, NodeReport, NodeState, SiteReport};
 
@@ -27,6 +28,7 @@ struct SiteAnswers {
     site: SiteId,
     progress: SiteProgress,
     statistics: Option<Statistics>,
+    blocking_holders: Option<Vec<BlockingHolder>>,
     map: Rc<SiteMap>,
     /// By node index. `None` for a node that is removed or does not answer.
     statuses: Vec<Option<NodeStatus>>,
@@ -76,13 +78,21 @@ fn list_unfinished_retirements(sites: &[SiteAnswers], position: &SitePosition) -
 
 async fn query_site(router: &Rc<ShardRouter>, site: SiteId) -> SiteAnswers {
     let client = Client::new(router.clone(), site, Credentials::ROOT);
-    let (progress, statistics, (map, statuses)) = join3(
+    let (progress, statistics, holders, (map, statuses)) = join4(
         get_site_progress(router, site, QUERY_TIMEOUT),
         router.runtime.run_with_timeout(2 * QUERY_TIMEOUT, client.get_statistics()),
+        router.runtime.run_with_timeout(2 * QUERY_TIMEOUT, client.list_blocking_holders()),
         query_nodes(router, site),
     )
     .await;
-    SiteAnswers { site, progress, statistics: statistics.ok().and_then(Result::ok), map, statuses }
+    SiteAnswers {
+        site,
+        progress,
+        statistics: statistics.ok().and_then(Result::ok),
+        blocking_holders: holders.ok().and_then(Result::ok),
+        map,
+        statuses,
+    }
 }
 
 /// The queries start one after the other: a thousand simultaneous TLS handshakes would all exceed their timeout.
@@ -167,6 +177,7 @@ impl SiteAnswers {
                 .map(|sites| sites.into_iter().map(|site| format_site_name(&site_names, site)).collect()),
             is_importing,
             has_unlisted_peer: position.is_some_and(|position| position.check_layout(self.site, layout).is_err()),
+            blocking_holders: self.blocking_holders.clone().map(create_holder_reports),
             nodes,
         }
     }

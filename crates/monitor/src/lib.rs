@@ -4,6 +4,7 @@
 //! Nodes therefore serve no HTTP, and a node that is down is reported instead of being absent.
 
 mod access;
+mod blocking_holders;
 mod collection;
 mod conflicts;
 mod history;
@@ -18,6 +19,7 @@ mod text;
 mod throughput;
 
 pub use access::{Access, AccessError};
+pub use blocking_holders::BlockingHolderReport;
 pub use collection::collect_report;
 pub use problems::Problem;
 pub use report::{ClusterReport, LagReport, LossReport, NodeReport, NodeState, SiteReport, Verdict};

@@ -8,6 +8,7 @@ use pandofs_transport::{NodeState as Membership, ShardId};
 use serde::Serialize;
 
 use crate::Verdict::{self, Degraded, Healthy, Unavailable};
+use crate::blocking_holders::describe_holders;
 use crate::links::Links;
 use crate::text::{escape_path, format_duration, format_names};
 use crate::{NodeReport, NodeState, SiteReport};
@@ -236,6 +237,10 @@ fn list_site_problems(site: &SiteReport, now: f64) -> Vec<Problem> {
             description.into(),
             "Keep the disks of those nodes until the check has ended.",
         ));
+    }
+    if let Some(description) = site.blocking_holders.as_deref().and_then(describe_holders) {
+        let action = "Read the log of that mount. Remove what keeps it from saving, or end the process that has the file open there.";
+        problems.push(create_problem(Healthy, description, action));
     }
     problems.extend(describe_full_disks(site));
     for rule in &NODE_RULES {

@@ -5,6 +5,7 @@ use pandofs_server::{ChunkStatus, DiskHealth, NodeStatus};
 use pandofs_transport::ShardId;
 use serde::Serialize;
 
+use crate::BlockingHolderReport;
 use crate::problems::{Effect, Problem, list_problems};
 use crate::text::{format_duration, format_names};
 
@@ -73,6 +74,8 @@ pub struct SiteReport {
     pub is_importing: bool,
     /// The site knows an added site that the cluster file of this report lacks.
     pub has_unlisted_peer: bool,
+    /// The clients that have kept a file from other writers for some seconds.
+    pub blocking_holders: Option<Vec<BlockingHolderReport>>,
     pub nodes: Vec<NodeReport>,
 }
 

@@ -47,6 +47,7 @@ pub fn create_sites(site_count: usize, node_count: usize) -> Vec<SiteReport> {
             unfinished_retirements: Some(Vec::new()),
             is_importing: false,
             has_unlisted_peer: false,
+            blocking_holders: Some(Vec::new()),
             nodes: (0..node_count).map(|index| create_node(format!("{name}-{index}"))).collect(),
         }
     };

@@ -7,6 +7,7 @@ mod incomplete_files;
 mod lost_and_found;
 mod lost_files;
 mod occupants;
+mod overwrite;
 mod replacement;
 mod unfinished_rewrites;
 

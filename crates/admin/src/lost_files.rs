@@ -13,16 +13,13 @@ use futures_util::{StreamExt, TryStreamExt, stream};
 use pandofs_chunks::Manifest;
 use pandofs_client::{
     AccessMask, AttributeChanges, Attributes, Credentials, Error, FileTime, Inode, NamespaceError, TimeUpdate,
-    expect_reply,
 };
 use pandofs_progress::{
     Retirement, SITE_QUERY_TIMEOUT, SitePosition, SyncError, confirm_recovery, get_site_position, list_active_sites,
     wait_for_fetches, wait_for_merges,
 };
 use pandofs_protocol::limits::MAX_NAME_BYTES;
-use pandofs_protocol::{
-    Call, Commit, CommitOutcome, DisplacedVersion, Location, NewContent, NewFile, Ownership, Truncation, VersionId,
-};
+use pandofs_protocol::{DisplacedVersion, Location, NewContent, NewFile, Ownership, VersionId};
 use pandofs_transport::{ShardRouter, SiteId};
 use pandofs_types::VersionVector;
 
@@ -64,8 +61,6 @@ pub enum RecoveryError {
     Restoration(#[from] Error),
     #[error("/{0} exists, and is not a directory that only root can access; rename it")]
     DirectoryNameTaken(String),
-    #[error("a process at {site} has truncated /{path}, and has not saved it; let it close its files, or end it")]
-    UnsavedTruncation { site: String, path: String },
 }
 
 /// What the rounds of one recovery share.
@@ -174,7 +169,8 @@ impl AdminClient {
                     attributes
                 })
             };
-            self.check_not_truncated(file).await?;
+            // A writer that has truncated the file saves its edits now, and they replace the lost version.
+            ignore_inaccessible(self.overwrite_version(file.inode, file.version, None).await)?;
             Ok(self.restore_file(file, fallback, report_once).await?)
         };
         // An error must not cancel the other files.
@@ -185,17 +181,6 @@ impl AdminClient {
         };
         let results = transfers.map(finish_transfer).buffer_unordered(TRANSFER_CONCURRENCY);
         results.fold(Ok(()), async |outcome, result| outcome.and(result)).await
-    }
-
-    /// The writer's next commit replaces the lost version. A restored version would be mixed with its edits.
-    async fn check_not_truncated(&self, file: &IncompleteFile) -> Result<(), RecoveryError> {
-        let result = self.send_overwrite(file.inode, file.version, NewContent::EMPTY, Truncation::Check).await;
-        if let Some(CommitOutcome::Truncated) = ignore_inaccessible(result)? {
-            let site = self.get_router().layout.get_site_name(self.get_site()).to_string();
-            let path = join_path(&file.ancestors, &file.name).escape_ascii().to_string();
-            return Err(RecoveryError::UnsavedTruncation { site, path });
-        }
-        Ok(())
     }
 
     /// Calls `report` before the commit, after which no later run can tell that the file has lost a version. `report` gets
@@ -241,7 +226,7 @@ impl AdminClient {
         let lost_file = LostFile { path, lost_size, fallback, alternative_paths, handle_path };
         let reported_attributes = report(lost_file.clone(), current);
         let Some((replacement_gid, (replacement, replacement_name))) = replacement else {
-            return self.overwrite_version(inode, base, content).await.map(|_| None);
+            return self.overwrite_version(inode, base, Some(content)).await.map(|_| None);
         };
         let result = self.transfer_links(file, &current, replacement).await;
         if result.is_err() {
@@ -258,44 +243,6 @@ impl AdminClient {
             replacement_name,
             lost_file,
         }))
-    }
-
-    pub(crate) async fn overwrite_version(
-        &self,
-        inode: Inode,
-        base: VersionId,
-        content: NewContent,
-    ) -> Result<CommitOutcome, Error> {
-        self.send_overwrite(inode, base, content, Truncation::None).await
-    }
-
-    async fn send_overwrite(
-        &self,
-        inode: Inode,
-        base: VersionId,
-        content: NewContent,
-        truncation: Truncation,
-    ) -> Result<CommitOutcome, Error> {
-        let commit = Commit {
-            inode,
-            base,
-            content,
-            rebase_on_remote: true,
-            keeps_base: false,
-            opened_at: u64::MAX,
-            lock_holder: None,
-            stale_count: 0,
-            ctime: TimeUpdate::Now,
-            is_mtime_explicit: true,
-            truncation,
-            atime: None,
-        };
-        let result = self.send_call(Call::Commit(commit)).await;
-        if let Err(Error::Namespace(NamespaceError::OutdatedChunks { required })) = result {
-            // The next round protects the chunks in that epoch.
-            self.get_chunk_client().raise_epochs(required);
-        }
-        expect_reply!(result?, Commit)
     }
 
     /// Brings the data of `version` to this site.

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use pandofs_client::{AttributeChanges, Attributes, Error, FileKind, Inode, NamespaceError, expect_reply};
-use pandofs_protocol::{Call, CommitOutcome, DisplacedVersion, Location, NewContent, Rename, XattrMode};
+use pandofs_protocol::{Call, DisplacedVersion, Location, NewContent, Rename, XattrMode};
 
 use crate::AdminClient;
 use crate::displacements::ignore_inaccessible;
@@ -252,8 +252,8 @@ impl AdminClient {
         for name in self.list_linked_replacements(file).await?.iter().rev() {
             self.remove_file(lost.parent, name).await?;
         }
-        match self.overwrite_version(file.inode, file.version, NewContent::EMPTY).await? {
-            CommitOutcome::Committed(emptied) if !was_open && !self.has_open_handles(file.inode).await? => {
+        match self.overwrite_version(file.inode, file.version, Some(NewContent::EMPTY)).await? {
+            Some(emptied) if !was_open && !self.has_open_handles(file.inode).await? => {
                 match self.remove_unchanged_file(lost.parent, &lost.name, emptied.into()).await {
                     Err(Error::Namespace(NamespaceError::FileChanged)) => Ok(true),
                     result => result.map(|()| false),

@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use pandofs_protocol::cache::LeasedValue;
 use pandofs_protocol::{
-    Call, HandleTicket, HolderId, LOCK_LEASE, Redirect, Reply, Request, Response, ShardMap, is_directory_inode,
+    Call, HandleTicket, HolderId, Redirect, Reply, Request, Response, ShardMap, is_directory_inode,
 };
 use pandofs_runtime::{SharedRuntime, probe};
 use pandofs_transport::{OutageDetector, REPLICA_COUNT, RouteError, Service, ShardId, ShardRouter, SiteId, Target};
@@ -20,6 +20,7 @@ use crate::call_permits::CallPermits;
 use crate::clock_recovery::ClockRecovery;
 use crate::file_clock::FileClock;
 use crate::hints::InodeCache;
+use crate::open_file::ClientTimeouts;
 use crate::receipts::ReceiptTable;
 use crate::slots::{Slot, SlotPool};
 use crate::tokens::TokenTable;
@@ -28,7 +29,6 @@ use crate::{AccessMask, Attributes, Credentials, Error, Inode, NameHash, Namespa
 pub(crate) const CALL_TIMEOUT: Duration = Duration::from_secs(12);
 /// After this time without a reply, the leader is assumed to be paused or cut off, and another replica is asked.
 pub(crate) const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(1);
-const HOLDER_POLL_INTERVAL: Duration = Duration::from_millis(100);
 pub(crate) const MAX_RETRY_DELAY: Duration = Duration::from_millis(40);
 /// A rename can be redirected for each of its two parents, lack their tokens, and then go to the topology shard.
 const MAX_REDIRECT_COUNT: usize = 10;
@@ -218,16 +218,15 @@ impl Connection {
         Ok(None)
     }
 
-    /// Repeats `call` until the holder of its file's delegation has answered, or has been evicted.
+    /// Repeats `call` until the client that has mapped its file has saved its stores, or has been evicted.
     async fn wait_for_holder(&self, call: &mut PendingCall) -> Result<Reply, Error> {
-        let deadline = self.get_runtime().get_monotonic_time() + LOCK_LEASE + ATTEMPT_TIMEOUT;
+        let deadline = self.get_runtime().get_monotonic_time() + ClientTimeouts::default().queue;
         loop {
+            // The leader has waited before this answer.
             match self.send_through_cache(call).await {
-                Err(Error::Namespace(NamespaceError::ClaimantSilent))
-                    if self.get_runtime().get_monotonic_time() < deadline =>
-                {
-                    self.get_runtime().sleep(HOLDER_POLL_INTERVAL).await;
-                }
+                Err(Error::Namespace(NamespaceError::FlushPending))
+                    if self.get_runtime().get_monotonic_time() < deadline => {}
+                Err(Error::Namespace(NamespaceError::FlushPending)) => return Err(Error::Contended),
                 result => return result,
             }
         }
@@ -304,12 +303,7 @@ impl Connection {
                 }
                 Some(Response::Error(error)) => return Err(error.into()),
                 Some(Response::Redirect(Redirect::SplitDirectory(directory))) => self.record_split(directory),
-                Some(
-                    Response::WithTokens(..)
-                    | Response::WithClaim(..)
-                    | Response::WithReceipt(..)
-                    | Response::WithTime(..),
-                ) => {
+                Some(Response::WithTokens(..) | Response::WithReceipt(..) | Response::WithTime(..)) => {
                     return Err(Error::UnexpectedReply);
                 }
                 Some(Response::MissingToken(inode)) => match self.request_token(&call.request, inode).await {

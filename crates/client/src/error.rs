@@ -16,7 +16,9 @@ pub enum Error {
     Unavailable { shard: ShardId },
     #[error("{shard} did not reply before the timeout; the call may have taken effect, or may do so later")]
     OutcomeUnknown { shard: ShardId },
-    #[error("other writers or chunk collections overtook the commit until the timeout; the call had no effect")]
+    #[error(
+        "other clients or chunk collections blocked or overtook the call until the timeout; the call had no effect"
+    )]
     Contended,
     #[error("the handle has not read the version that another handle of this client is using; the call had no effect")]
     OtherVersionInUse,

@@ -213,10 +213,6 @@ impl NodeState {
 }
 
 impl NamespaceService {
-    pub fn get_renewal_time(&self, holder: LockHolder) -> Option<Duration> {
-        self.state.lock_leases.borrow().renewed_at.get(&holder).copied()
-    }
-
     /// Tells whether a holder has been silent for a whole lease, during which this node has run and led `shard`.
     pub fn create_expiry_check(&self, shard: ShardId) -> impl Fn(LockHolder) -> bool + Copy {
         let now = self.store.router.runtime.get_monotonic_time();

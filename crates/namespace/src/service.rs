@@ -16,10 +16,8 @@ use pandofs_store::{Interrupt, Store, StoreError};
 use pandofs_transport::{Role, Service, ShardId, ShardRequest, register_shard_service_with_polls};
 
 use crate::application::NodeState;
-use crate::commit_reservations::Reservations;
 use crate::file_locks::validate_locks;
-use crate::mapping_claims::MappingClaims;
-use crate::mutation::{validate_commits, validate_group};
+use crate::mutation::validate_commits;
 use crate::permissions::User;
 use crate::query::tokens::{attach_tokens, verify_tokens};
 use crate::query::{Listings, PartitionReads};
@@ -66,8 +64,6 @@ pub(crate) struct NamespaceService {
     pub listings: RefCell<Listings>,
     pub partition_reads: RefCell<PartitionReads>,
     pub token_secret: OnceCell<TokenSecret>,
-    pub mapping_claims: RefCell<MappingClaims>,
-    pub reservations: RefCell<Reservations>,
 }
 
 impl NamespaceService {
@@ -80,8 +76,6 @@ impl NamespaceService {
             listings,
             partition_reads: RefCell::default(),
             token_secret: OnceCell::new(),
-            mapping_claims: RefCell::default(),
-            reservations: RefCell::default(),
         });
         router.runtime.spawn(service.clone().sweep_file_leaders());
         router.runtime.spawn(service.clone().pin_stable_cycles());
@@ -120,15 +114,11 @@ impl NamespaceService {
         if let Call::SetLocks(SetLocks { holder, .. }) | Call::RenewLocks { holder, .. } = body.call {
             self.state.renew_lock_lease(holder);
         }
-        body.call.get_mark_holder().into_iter().for_each(|holder| self.state.renew_lock_lease(holder));
-        if let Err(error) = self.wait_for_mapped_writes(&body).await {
-            return Ok(Response::Error(error));
-        }
         if let Some(response) = self.check_purge_log(shard, &body.call).await? {
             return Ok(response);
         }
         if !self.admit_request(shard, &body).await? {
-            return Ok(Response::Error(Error::ClaimantSilent));
+            return Ok(Response::Error(Error::FlushPending));
         }
         self.prepare_lock_call(shard, body.holder, &body.call).await?;
         let credentials = body.call.get_only_version().map_or(body.credentials, |version| version.credentials.clone());
@@ -143,11 +133,7 @@ impl NamespaceService {
             (Some(request_id), cache) => {
                 self.store.shards.accept_receipts(shard, body.receipts.as_deref().unwrap_or_default())?;
                 self.prefer_reachable_links(shard, &user, &body.call).await;
-                self.wait_for_reservations(request_id.client, &body.call).await;
                 let response = self.serve_mutation(shard, &user, request_id, &body.call, cache.as_ref()).await;
-                // The client renews a mark only after this reply.
-                body.call.get_mark_holder().into_iter().for_each(|holder| self.state.renew_lock_lease(holder));
-                response.iter().for_each(|response| self.update_reservations(request_id.client, &body.call, response));
                 if let Ok(Response::Reply(reply) | Response::Leased(Ok(reply), _)) = &response {
                     self.end_lock_waits(shard, body.holder, &body.call, reply);
                     self.wait_for_refreshes(shard, body.holder, reply).await;
@@ -161,12 +147,9 @@ impl NamespaceService {
         if let Ok(response) = &mut response {
             redirect_removed_member(&self.state, shard, &body.call, response);
             self.filter_response(shard, body.holder, response);
-            self.hide_claimed_files(body.claimant, response);
         }
-        let is_call = !matches!(
-            body.call,
-            Call::PollLease { .. } | Call::WatchClaims(_) | Call::PollFiles(_) | Call::WaitForLock(_)
-        ) && matches!(caller.role, Role::Client { .. });
+        let is_call = !matches!(body.call, Call::PollLease { .. } | Call::PollFiles(_) | Call::WaitForLock(_))
+            && matches!(caller.role, Role::Client { .. });
         if is_call && matches!(response, Ok(Response::Reply(_) | Response::Error(_) | Response::Leased(..))) {
             let latency = self.store.router.runtime.get_monotonic_time() - start_time;
             self.state.latencies.borrow_mut().record_call(body.call.is_mutation(), latency);
@@ -175,15 +158,8 @@ impl NamespaceService {
         if let Some(ticket) = body.handle_ticket {
             self.lease_opened_file(shard, ticket, &response);
         }
-        let claim = match body.claim_ticket {
-            Some(ticket) => Box::pin(self.serve_ticket(shard, &user, ticket, &response)).await,
-            None => self.changes_claimed_file(body.claimant, &body.call).then_some(None),
-        };
         if let Some(secret) = secret {
             response = attach_tokens(secret, &user, &body.call, response);
-        }
-        if let Some(session) = claim {
-            response = Response::WithClaim(Box::new(response), session);
         }
         Ok(match body.receipts.and_then(|_| self.store.shards.issue_receipt(shard)) {
             Some(receipt) => Response::WithReceipt(Box::new(response), receipt),
@@ -232,15 +208,14 @@ impl NamespaceService {
                 return Err(Error::InvalidArgument);
             }
             Call::LeaseNames { parent, names } => names.iter().try_for_each(|name| validate_location(parent, name))?,
-            Call::Revive(revive) => {
-                let location = revive.purged.as_ref().and_then(|purged| purged.location.as_ref());
-                location.map_or(Ok(()), |location| validate_location(&location.parent, &location.name))?;
-            }
             Call::PollFiles(_) | Call::ListBlockingHolders { .. } if shard == ShardId::TOPOLOGY => {
                 return Err(Error::WrongShard);
             }
-            Call::CommitFiles(commits) => validate_commits(commits)?,
-            Call::CommitGroup(commits) => validate_group(commits)?,
+            Call::CommitFiles(commits) => {
+                validate_commits(commits)?;
+                let location = call.get_purged_file().and_then(|(_, purged)| purged.location.as_ref());
+                location.map_or(Ok(()), |location| validate_location(&location.parent, &location.name))?;
+            }
             Call::SetLocks(request) => validate_locks(&request.locks)?,
             Call::Peer { .. } | Call::RenewHandles(HandleRenewal { shard: ShardId::TOPOLOGY, .. })
                 if !matches!(role, Role::Node(_)) =>

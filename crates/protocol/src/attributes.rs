@@ -108,7 +108,7 @@ impl TimeUpdate {
     }
 }
 
-/// The arguments of `chmod`, `chown` and `utimensat`. The size is changed by a [`Commit`](crate::Commit).
+/// The arguments of `chmod`, `chown` and `utimensat`. The size is changed by a [`NewVersion`](crate::NewVersion).
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct AttributeChanges {
     pub mode: Option<u16>,

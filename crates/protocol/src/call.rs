@@ -9,10 +9,10 @@ use serde::{Deserialize, Serialize};
 
 use crate::cache::CacheRequest;
 use crate::{
-    AccessMask, Acquire, AttributeChanges, ChangeToken, ClaimTicket, ClaimWatch, Claimant, CommitFiles, Credentials,
-    DisplacementFilter, FileKind, FileLock, FilePoll, HandleRenewal, HandleTicket, HolderId, Inode, InodeToken,
-    ListingId, Location, LockHolder, LockRegistration, LockWait, MappingClaim, NameHash, NewDelegation, NewVersion,
-    Ownership, PROTOCOL_VERSION, RequestId, SetLocks, ShardMap, TimeUpdate, VersionId,
+    AccessMask, Acquire, AttributeChanges, ChangeToken, CommitFiles, CommitTarget, Credentials, DisplacementFilter,
+    FileKind, FileLock, FilePoll, FileReference, HandleRenewal, HandleTicket, HolderId, Inode, InodeToken, ListingId,
+    Location, LockHolder, LockWait, NameHash, NewDelegation, NewVersion, Ownership, PROTOCOL_VERSION, RequestId,
+    SetLocks, ShardMap, TimeUpdate, VersionId,
 };
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -25,9 +25,6 @@ pub struct Request {
     pub cache: Option<CacheRequest>,
     /// For [`Call::list_protected_inodes`], up to the first whose token the client lacks.
     pub tokens: Vec<InodeToken>,
-    /// A read does not wait for the claims of its own client.
-    pub claimant: Option<Claimant>,
-    pub claim_ticket: Option<ClaimTicket>,
     /// Leases the file of the reply.
     pub handle_ticket: Option<HandleTicket>,
     /// Asks for [`Response::WithReceipt`](crate::Response::WithReceipt). A mutation passes on those of earlier responses.
@@ -48,8 +45,6 @@ impl Request {
             call,
             tokens: Vec::new(),
             cache: None,
-            claimant: None,
-            claim_ticket: None,
             handle_ticket: None,
             receipts: None,
             holder: None,
@@ -72,19 +67,8 @@ pub enum Call {
     /// needs one bit of `mask` or more. With `is_open`, the caller has a handle: the file may be unlinked, and only a
     /// root-owned file at a host whose root is squashed has its permissions checked again.
     Open { inode: Inode, mask: AccessMask, is_open: bool },
-    /// `File` with the version for which a [`Commit`] on `base` without `rebase_on_remote` would be stale, else `Done`.
-    /// With `follows_remote`, a `base` that another site has overwritten leads to the visible version.
-    /// Permissions are checked as for `Open` with `is_open`.
-    CheckVersion { inode: Inode, base: VersionId, follows_remote: bool },
-    /// `Truncation`. Renews the lease of `holder`.
-    CheckTruncation { inode: Inode, version: VersionId, holder: Option<LockHolder> },
-    /// `File`. Like `Open` with `is_open`, for the inode in which a handle with this [`Commit::opened_at`] continues.
-    /// `base` is set for a writer.
-    RefreshFile { inode: Inode, mask: AccessMask, opened_at: u64, base: Option<VersionId> },
     /// `File`.
     Create(Create),
-    /// `Commit`, or `Done` if the call has only recreated an ancestor, and must be sent again.
-    Revive(Box<Revive>),
     /// `Location`, of the file whose conflict copy `inode` is, or else `Done`.
     LocateCopyOwner { inode: Inode },
     /// `Done`.
@@ -114,20 +98,12 @@ pub enum Call {
     SetXattr { inode: Inode, name: Bytes, value: Bytes, mode: XattrMode },
     /// `Done`.
     RemoveXattr { inode: Inode, name: Bytes },
-    /// `Commit`.
-    Commit(Commit),
-    /// `CommitGroup`. Commits different files in one transaction, each in the name of its own user.
-    CommitGroup(Vec<(Credentials, Commit)>),
     /// `Locks`.
     SetLocks(SetLocks),
     /// `ConflictingLock`, of a holder other than `holder`.
     TestLock { inode: Inode, holder: Option<LockHolder>, lock: FileLock, opened_at: u64, base: Option<VersionId> },
     /// `Done`. Renews the lease of `holder`.
     RenewLocks { inode: Inode, holder: LockHolder },
-    /// `Claim`.
-    ClaimMapping(MappingClaim),
-    /// `ClaimRequests`.
-    WatchClaims(ClaimWatch),
     /// `Page`.
     ListDirectory(ListDirectory),
     /// `Path`: from a child of the root down to `directory`. For a deleted directory, its last path. A name is
@@ -137,7 +113,7 @@ pub enum Call {
     GetParent { directory: Inode },
     /// `Conflicts`: those in the subtree of `directory` that the user may see. The first cursor is empty.
     ListConflicts { directory: Inode, cursor: Bytes },
-    /// `Location`, of the inode in which a handle with this [`Commit::opened_at`] continues.
+    /// `Location`, of the inode in which a handle with this [`FileReference::opened_at`](crate::FileReference::opened_at) continues.
     /// `base` is set for a writer.
     LocateFile { inode: Inode, opened_at: u64, base: Option<VersionId> },
     /// `Displacements`: those that `filter` selects, and whose content the user may read. The first cursor is empty.
@@ -184,18 +160,7 @@ pub struct Create {
     pub file: NewFile,
     /// If set, an existing file is opened with these permissions and left unchanged. If not, it is an error.
     pub open_existing: Option<AccessMask>,
-    /// If set, a new file is marked as by [`Truncation::Announce`], so that other truncations follow its first writes.
-    pub mark_holder: Option<LockHolder>,
     pub delegation: Option<NewDelegation>,
-}
-
-/// Saves `commit`, whose file another site has deleted, in a new inode with the last path and the attributes of that file.
-/// It needs only the permissions of `commit`.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Revive {
-    pub commit: Commit,
-    /// Used only if the record is purged. Without it, the call then fails with [`Error::StaleInode`](crate::Error::StaleInode).
-    pub purged: Option<PurgedFile>,
 }
 
 /// What a client last knew of a file. It can be outdated, so the new inode gets only the permissions of its owner.
@@ -265,48 +230,6 @@ impl Rename {
     }
 }
 
-/// Replaces version `base` of an open regular file. Permissions are checked as for [`Call::Open`] with `is_open`.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Commit {
-    pub inode: Inode,
-    pub base: VersionId,
-    pub content: NewContent,
-    /// Whether the commit is stale if a version from another site has superseded `base`. If not, it becomes a
-    /// concurrent version. It is always stale if a write at this site has replaced `base`.
-    pub rebase_on_remote: bool,
-    /// Whether `base` stays as a concurrent version. The other writers of the site still continue from the new one.
-    pub keeps_base: bool,
-    /// The client's highest timestamp after it opened the file. The call follows only the revivals since then.
-    pub opened_at: u64,
-    /// If set, the commit fails with [`Error::LocksLost`](crate::Error::LocksLost) unless this holder still has locks.
-    pub lock_holder: Option<LockRegistration>,
-    /// The stale commits of the client to this file since its last successful one. They give it priority.
-    pub stale_count: u32,
-    /// Set together with the content, which saves `cp -p` a call.
-    pub atime: Option<TimeUpdate>,
-    /// That of the last edit, which `stat` has shown since. If the file has changed later, the commit takes the node's time.
-    pub ctime: TimeUpdate,
-    /// If not, the node's time also replaces an mtime that is below the one of such a later change.
-    pub is_mtime_explicit: bool,
-    pub truncation: Truncation,
-}
-
-/// A truncation to zero takes effect at once for the writers of a site, and for its readers with the next version.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Truncation {
-    None,
-    /// Creates no version, but marks the base as truncated, unless another client has.
-    Announce(LockHolder),
-    /// Creates no version, but asks the client that has marked the base to commit.
-    Await,
-    /// Creates no version, but tells how the mark affects a commit with `None`. Only the file's home shard can.
-    Check,
-    /// The content does not build on that of the base, which is marked. It has the holder if that is the caller.
-    Applied(Option<LockHolder>),
-    /// Creates no version, but removes the mark of this holder.
-    Release(LockHolder),
-}
-
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum XattrMode {
     CreateOrReplace,
@@ -343,27 +266,23 @@ impl Call {
                 | Self::ChangeRemovedDirectory { .. }
                 | Self::SetXattr { .. }
                 | Self::RemoveXattr { .. }
-                | Self::Commit(_)
-                | Self::Revive(_)
-                | Self::CommitGroup(_)
                 | Self::CommitFiles(_)
                 | Self::SetLocks(_)
         )
-    }
-
-    /// The holder of the [mark](Truncation) that the call sets or renews.
-    pub fn get_mark_holder(&self) -> Option<LockHolder> {
-        match *self {
-            Self::Create(Create { mark_holder: holder, .. }) | Self::CheckTruncation { holder, .. } => holder,
-            Self::Commit(Commit { truncation: Truncation::Announce(holder), .. }) => Some(holder),
-            _ => None,
-        }
     }
 
     /// The version of a [`Self::CommitFiles`] of one file.
     pub fn get_only_version(&self) -> Option<&NewVersion> {
         match self {
             Self::CommitFiles(CommitFiles { files, .. }) if files.len() == 1 => files[0].version.as_deref(),
+            _ => None,
+        }
+    }
+
+    /// The file that a [`Self::CommitFiles`] revives without its record.
+    pub fn get_purged_file(&self) -> Option<(FileReference, &PurgedFile)> {
+        match (self, &self.get_only_version()?.target) {
+            (Self::CommitFiles(commits), CommitTarget::Revival(Some(purged))) => Some((commits.files[0].file, purged)),
             _ => None,
         }
     }
@@ -452,7 +371,6 @@ impl Call {
             | Self::Link { parent, name, .. }
             | Self::Rename(Rename { source_parent: parent, source_name: name, .. }) => get_entry_shard(*parent, name),
             Self::LeaseNames { parent, names } => get_entry_shard(*parent, names.first().map_or(&[], |name| name)),
-            Self::Revive(revive) => shards.get_home_shard(revive.commit.inode),
             Self::Acquire(Acquire { file, .. }) | Self::WaitForLock(LockWait { file, .. }) => {
                 shards.get_home_shard(file.inode)
             }
@@ -463,18 +381,11 @@ impl Call {
             | Self::PollFiles(FilePoll { shard, .. })
             | Self::ListBlockingHolders { shard }
             | Self::RenewHandles(HandleRenewal { shard, .. })
-            | Self::WatchClaims(ClaimWatch { shard, .. })
             | Self::LeasePartition { shard, .. } => *shard,
-            Self::CommitGroup(commits) => {
-                commits.first().map_or(ShardId::TOPOLOGY, |(_, commit)| shards.get_home_shard(commit.inode))
-            }
             Self::GetAttributes { inode, .. }
             | Self::CheckAccess { inode, .. }
             | Self::Open { inode, .. }
-            | Self::CheckVersion { inode, .. }
             | Self::LocateFile { inode, .. }
-            | Self::RefreshFile { inode, .. }
-            | Self::CheckTruncation { inode, .. }
             | Self::LocateCopyOwner { inode }
             | Self::CheckHandles { inode }
             | Self::RequestToken { inode }
@@ -484,11 +395,9 @@ impl Call {
             | Self::ListXattrs { inode }
             | Self::SetXattr { inode, .. }
             | Self::RemoveXattr { inode, .. }
-            | Self::Commit(Commit { inode, .. })
             | Self::SetLocks(SetLocks { inode, .. })
             | Self::TestLock { inode, .. }
             | Self::RenewLocks { inode, .. }
-            | Self::ClaimMapping(MappingClaim { inode, .. })
             | Self::ListDirectory(ListDirectory { directory: inode, .. }) => shards.get_home_shard(*inode),
             Self::GetStatistics { shard }
             | Self::ListDisplacements { shard, .. }

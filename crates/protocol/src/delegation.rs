@@ -14,8 +14,8 @@ use pandofs_transport::ShardId;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    AccessMask, Attributes, ChangeToken, Commit, Credentials, Error, FileLocation, FileLock, Inode, LockHolder,
-    LockRegistration, NewContent, OpenFile, PurgedFile, TimeUpdate, Truncation, VersionId,
+    AccessMask, Attributes, ChangeToken, Credentials, Error, FileLocation, FileLock, Inode, LockHolder,
+    LockRegistration, NewContent, OpenFile, PurgedFile, TimeUpdate, VersionId,
 };
 
 /// A mount or library client, drawn at random. A restarted mount process can continue with the id and its delegations.
@@ -160,26 +160,6 @@ pub struct FileCommit {
     pub locks: Option<(LockHolder, Vec<FileLock>)>,
 }
 
-impl FileCommit {
-    pub fn to_commit(&self) -> Option<Commit> {
-        let version = self.version.as_ref()?;
-        Some(Commit {
-            inode: self.file.inode,
-            base: self.file.base?,
-            content: version.content.clone(),
-            rebase_on_remote: false,
-            keeps_base: version.keeps_base,
-            opened_at: self.file.opened_at,
-            lock_holder: version.lock_holder,
-            stale_count: 0,
-            atime: version.atime,
-            ctime: version.ctime,
-            is_mtime_explicit: version.is_mtime_explicit,
-            truncation: if version.is_rewrite { Truncation::Applied(None) } else { Truncation::None },
-        })
-    }
-}
-
 /// What becomes of a delegation.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Disposition {
@@ -199,6 +179,8 @@ pub struct NewVersion {
     pub keeps_base: bool,
     /// Whether the file was truncated to zero since the base.
     pub is_rewrite: bool,
+    /// Whether all edits since the base are stores to mappings, which keep the set-id bits.
+    pub has_only_stores: bool,
     /// If set, the commit fails with [`Error::LocksLost`] unless this holder still has locks.
     pub lock_holder: Option<LockRegistration>,
     /// Set together with the content, which saves `cp -p` a call.

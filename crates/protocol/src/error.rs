@@ -82,10 +82,8 @@ pub enum Error {
     /// The client repeats the call with `successor`, so applications do not see this.
     #[error("the directory is deleted, but other members of its union remain")]
     MemberRemoved { member: crate::Inode, successor: crate::Inode },
-    #[error("another client has written the file before its truncation was saved; open the file again")]
-    TruncationExpired,
-    #[error("the client that has mapped the file does not answer; repeat the call")]
-    ClaimantSilent,
+    #[error("the client that has mapped the file has not yet saved its stores; repeat the call")]
+    FlushPending,
     #[error("the site was restored from a backup, and the inode number of the handle now belongs to another file")]
     InodeReused,
 }
@@ -107,7 +105,7 @@ impl Error {
             Self::OutdatedChunks { .. } | Self::AlreadyRevived | Self::InodeReused => libc::EIO,
             Self::SiteRefused => libc::EROFS,
             Self::RequestExpired => libc::ETIMEDOUT,
-            Self::LocksLost | Self::TruncationExpired | Self::ClaimantSilent => libc::EIO,
+            Self::LocksLost | Self::FlushPending => libc::EIO,
             Self::FileChanged => libc::EBUSY,
             Self::TooManyLocks => libc::ENOLCK,
             Self::TooManyLinks => libc::EMLINK,

@@ -4,16 +4,11 @@
 //! arbitrates between its own processes, and sends the holder's whole set of locks with each change. Nodes arbitrate
 //! between holders.
 
-use std::time::Duration;
-
 use serde::{Deserialize, Serialize};
 
 use crate::{FileReference, Inode, VersionId};
 
-/// See [`FileLock::DELEGATION`].
-pub const DELEGATION_TIME: Duration = Duration::from_millis(500);
-
-/// Drawn at random and never reused, so that it also serves as the fencing token of a [`Commit`](crate::Commit).
+/// Drawn at random and never reused, so that it also serves as the fencing token of a [`NewVersion`](crate::NewVersion).
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct LockHolder(pub u64);
 
@@ -60,17 +55,13 @@ pub struct FileLock {
 }
 
 impl FileLock {
-    /// All locks of a file. Their holder grants locks to its processes by itself, and replaces this set by the one that they
-    /// hold when its [claim](crate::MappingClaim) gets a request, and after [`DELEGATION_TIME`] at the latest.
-    pub const DELEGATION: [Self; 2] =
-        [Self::delegate_family(LockOwner::Fcntl(0)), Self::delegate_family(LockOwner::Flock(0))];
-
-    const fn delegate_family(owner: LockOwner) -> Self {
-        Self { owner, range: LockRange::WHOLE_FILE, is_exclusive: true, pid: u32::MAX }
-    }
+    /// Stands for the locks that another holder [can have granted itself](crate::Delegation::may_grant_locks). The leader is
+    /// recalling them, so a client that gets this as a conflict repeats its call.
+    pub const DELEGATION: Self =
+        Self { owner: LockOwner::Fcntl(0), range: LockRange::WHOLE_FILE, is_exclusive: true, pid: u32::MAX };
 
     pub fn is_delegation(&self) -> bool {
-        Self::DELEGATION.contains(self)
+        *self == Self::DELEGATION
     }
 
     /// Whether whoever has this lock also has `other`.
@@ -94,7 +85,7 @@ pub struct SetLocks {
     pub holder: LockHolder,
     /// If not set, the call fails with [`Error::LocksLost`](crate::Error::LocksLost) unless `holder` has locks.
     pub is_new_holder: bool,
-    /// See [`Commit::opened_at`](crate::Commit::opened_at).
+    /// See [`FileReference::opened_at`].
     pub opened_at: u64,
     /// Set for a writer, which can continue in a conflict copy.
     pub base: Option<VersionId>,

@@ -15,7 +15,6 @@ mod fallback;
 mod file_lock;
 mod handle_lease;
 pub mod limits;
-mod mapping_claim;
 mod reply;
 mod routing;
 pub mod timing;
@@ -25,10 +24,7 @@ mod touch;
 pub use attributes::{
     AccessMask, AttributeChanges, Attributes, ChangeToken, Content, TimeUpdate, VersionId, mode_bits,
 };
-pub use call::{
-    Call, Commit, Create, ListDirectory, NewContent, NewFile, PurgedFile, Rename, Request, Revive, Truncation,
-    XattrMode,
-};
+pub use call::{Call, Create, ListDirectory, NewContent, NewFile, PurgedFile, Rename, Request, XattrMode};
 pub use credentials::{Capabilities, Capability, Credentials, MappedIds};
 pub use delegation::{
     AccessLevel, Acquire, Acquisition, BlockingHolder, BranchTip, BufferId, CommitFiles, CommitResult, CommitTarget,
@@ -40,19 +36,13 @@ pub use error::Error;
 pub use fallback::{
     DisplacedVersion, Displacement, DisplacementFilter, DisplacementPage, PendingFile, PendingFilePage,
 };
-pub use file_lock::{
-    DELEGATION_TIME, FileLock, LockHolder, LockOutcome, LockOwner, LockRange, LockRegistration, LockWait, SetLocks,
-};
+pub use file_lock::{FileLock, LockHolder, LockOutcome, LockOwner, LockRange, LockRegistration, LockWait, SetLocks};
 pub use handle_lease::{HandleRenewal, HandleTicket};
-pub use mapping_claim::{
-    CLAIM_SILENCE_TIME, CLAIM_WATCH_TIME, ClaimAction, ClaimRequests, ClaimSession, ClaimTicket, ClaimWatch, Claimant,
-    MappingClaim,
-};
 pub use pandofs_crdt::{FileKind, FileTime, Inode, Location, Ownership};
 pub use pandofs_types::RequestId;
 pub use reply::{
-    CommitOutcome, Conflict, ConflictKind, ConflictPage, DirectoryEntry, DirectoryPage, Entry, FileLocation,
-    GroupOutcome, ListingId, OpenFile, PathComponent, Redirect, RemovedLink, Reply, Response, Statistics,
+    Conflict, ConflictKind, ConflictPage, DirectoryEntry, DirectoryPage, Entry, FileLocation, ListingId, OpenFile,
+    PathComponent, Redirect, RemovedLink, Reply, Response, Statistics,
 };
 pub use routing::{NameHash, ShardMap, compose_inode, get_inode_origin, is_directory_inode};
 pub use timing::{HANDLE_LEASE_TIME, HANDLE_RENEWAL_INTERVAL, LOCK_LEASE};

@@ -24,7 +24,7 @@ pub const MAX_LOCKS_PER_FILE: usize = 4096;
 /// Nodes cap the entry count of a listing page at this value.
 pub const MAX_PAGE_ENTRIES: u32 = 4096;
 
-/// The files of one [`crate::Call::CommitGroup`].
+/// The files of one [`crate::Call::CommitFiles`].
 pub const MAX_GROUP_COMMIT_COUNT: usize = 256;
 
 /// The keys that a mutation may exempt from recalls.

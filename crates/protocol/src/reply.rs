@@ -7,8 +7,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::cache::LeasedValue;
 use crate::{
-    Acquisition, Attributes, BlockingHolder, ClaimRequests, ClaimSession, CommitResult, Content, DisplacementPage,
-    Error, FileKind, FileLock, FileRecalls, Inode, InodeToken, LockOutcome, NameHash, PendingFilePage, VersionId,
+    Acquisition, Attributes, BlockingHolder, CommitResult, Content, DisplacementPage, Error, FileKind, FileLock,
+    FileRecalls, Inode, InodeToken, LockOutcome, NameHash, PendingFilePage, VersionId,
 };
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -22,9 +22,6 @@ pub enum Response {
     WithTokens(Box<Response>, Vec<(Inode, InodeToken)>),
     /// The request had no effect, because it lacks a valid token of this inode.
     MissingToken(Inode),
-    /// Another response, with the result of the request's [`ClaimTicket`](crate::ClaimTicket) as in [`Reply::Claim`]. A node
-    /// that cannot decide on the ticket ignores it. A commit gets `None` if another client has claimed one of its files.
-    WithClaim(Box<Response>, Option<ClaimSession>),
     /// Another response, with a receipt for the commits that it can reflect.
     WithReceipt(Box<Response>, CommitReceipt),
     /// Another response, with the node's wall time in nanoseconds since the Unix epoch. It is the outermost.
@@ -47,13 +44,8 @@ pub enum Reply {
     Attributes(Attributes),
     File(OpenFile),
     Removed(Option<RemovedLink>),
-    Commit(CommitOutcome),
-    CommitGroup(GroupOutcome),
     Locks(LockOutcome),
     ConflictingLock(Option<FileLock>),
-    /// `None` if the client does not hold the claim.
-    Claim(Option<ClaimSession>),
-    ClaimRequests(ClaimRequests),
     Xattr(Bytes),
     XattrNames(Vec<Bytes>),
     Page(DirectoryPage),
@@ -72,9 +64,6 @@ pub enum Reply {
     PendingFiles(PendingFilePage),
     /// Whether a client has the file open, or `None` while a new leader cannot tell.
     Handles(Option<bool>),
-    /// Whether another client waits for the [truncation](crate::Truncation) of the version, or `None` if there is none.
-    /// It can have expired.
-    Truncation(Option<bool>),
     Acquisition(Acquisition),
     Commits(CommitResult),
     Recalls(FileRecalls),
@@ -104,30 +93,6 @@ pub struct OpenFile {
 pub struct RemovedLink {
     pub inode: Inode,
     pub remaining_link_count: u32,
-}
-
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum CommitOutcome {
-    /// [`Attributes::version`] is the base of the handle's next commit. Here and below, the inode differs from that
-    /// of the call if another writer has brought the file back.
-    Committed(Attributes),
-    /// Nothing changed. The caller applies its edits to this version, and commits again.
-    Stale { attributes: Attributes, content: Content },
-    /// Nothing changed, because the file has no name left.
-    Deleted(FileLocation),
-    /// The base is marked as [truncated](crate::Truncation). The caller applies its edits to an empty file instead.
-    Truncated,
-    /// No version was created or marked. The caller waits for another client's truncation, for at most this long.
-    TruncationPending(std::time::Duration),
-}
-
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum GroupOutcome {
-    /// One element for each commit, as in [`CommitOutcome::Committed`].
-    Committed(Vec<Attributes>),
-    /// No content changed. Each element is the index of a commit that cannot take effect, and the result that it has
-    /// alone. Without elements, the node has pinned some of the files, and the client repeats the group.
-    Refused(Vec<(usize, Result<CommitOutcome, Error>)>),
 }
 
 /// One name of a file, or the last one if it is deleted.

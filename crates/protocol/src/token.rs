@@ -7,8 +7,7 @@
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    AccessMask, Acquire, Call, Commit, CommitFiles, CommitTarget, Create, Inode, ListDirectory, LockWait, MappingClaim,
-    Rename, SetLocks,
+    AccessMask, Acquire, Call, CommitFiles, CommitTarget, Create, Inode, ListDirectory, LockWait, Rename, SetLocks,
 };
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -50,10 +49,7 @@ impl Call {
             | Self::GetAttributes { inode, .. }
             | Self::CheckAccess { inode, .. }
             | Self::Open { inode, .. }
-            | Self::CheckVersion { inode, .. }
             | Self::LocateFile { inode, .. }
-            | Self::RefreshFile { inode, .. }
-            | Self::CheckTruncation { inode, .. }
             | Self::LocateCopyOwner { inode }
             | Self::CheckHandles { inode }
             | Self::SetAttributes { inode, .. }
@@ -62,8 +58,6 @@ impl Call {
             | Self::ListXattrs { inode }
             | Self::SetXattr { inode, .. }
             | Self::RemoveXattr { inode, .. }
-            | Self::Commit(Commit { inode, .. })
-            | Self::ClaimMapping(MappingClaim { inode, .. })
             | Self::SetLocks(SetLocks { inode, .. })
             | Self::TestLock { inode, .. }
             | Self::RenewLocks { inode, .. }
@@ -73,15 +67,6 @@ impl Call {
             | Self::GuessPath { directory: inode }
             | Self::GetParent { directory: inode }
             | Self::ListConflicts { directory: inode, .. } => vec![*inode],
-            Self::Revive(revive) => {
-                let parent = revive.purged.as_ref().and_then(|purged| Some(purged.location.as_ref()?.parent));
-                [revive.commit.inode]
-                    .into_iter()
-                    .chain(parent)
-                    .chain(revive.purged.as_ref().and_then(|purged| purged.copy_of))
-                    .collect()
-            }
-            Self::CommitGroup(commits) => commits.iter().map(|(_, commit)| commit.inode).collect(),
             Self::Acquire(Acquire { file, .. }) | Self::WaitForLock(LockWait { file, .. }) => vec![file.inode],
             // The epoch suffices for a return.
             Self::CommitFiles(CommitFiles { files, .. }) => {
@@ -105,7 +90,6 @@ impl Call {
             | Self::PollFiles(_)
             | Self::ListBlockingHolders { .. }
             | Self::GetPlacementStamps { .. }
-            | Self::WatchClaims(_)
             | Self::RenewHandles(_)
             | Self::Peer { .. } => Vec::new(),
         };

@@ -292,7 +292,7 @@ fn a_lost_version_counts_after_a_survivor_has_discarded_its_conflict_copy() {
 }
 
 #[test]
-fn recovery_names_a_lost_file_whose_truncation_is_not_saved() {
+fn recovery_restores_no_version_under_an_unsaved_truncation() {
     run_test(16, async |fixture| {
         let [reader, writer] = [AUSTIN, MUNICH].map(|site| fixture.create_client(site));
         let cluster = &fixture.cluster;
@@ -301,14 +301,15 @@ fn recovery_names_a_lost_file_whose_truncation_is_not_saved() {
         cluster.simulation.drop_wan_file_data();
         run_script(&fixture, &writer, "", "write table; write output; sleep 3").await;
         cluster.layout.list_nodes(MUNICH).for_each(|node| cluster.kill_node(node));
-        let table = open_path(&reader, "table", OpenOptions::WRITE).await;
-        table.write_at(0, b"new").await.unwrap();
         let output = open_path(&reader, "output", OpenOptions::WRITE).await;
         output.set_size(0).await.unwrap();
         let retirements = retire_sites(&cluster.administrator, &[MUNICH], TIMEOUT).await.unwrap();
         let report = |file: LostFile| assert_eq!(file.path, "table");
         let result = recover_lost_files(&cluster.administrator, &retirements, TIMEOUT, report).await;
-        assert_eq!(result, Err(RecoveryError::UnsavedTruncation { site: "austin".into(), path: "output".into() }));
+        assert_eq!(result, Ok(Vec::new()));
+        output.write_at(0, b"x").await.unwrap();
+        output.close().await.unwrap();
+        assert_eq!(reader.read_file(b"output").await.unwrap(), "x");
     });
 }
 

@@ -250,15 +250,8 @@ impl Client {
         let request = NewDelegation { buffer: opening.id, ticket: self.shared.open_files.allocate_ticket(), may_map };
         let delegation = (access.0 & AccessMask::WRITE.0 != 0).then_some(request);
         let (name, file) = (Bytes::copy_from_slice(name), NewFile::Regular(NewContent::EMPTY));
-        let create = Create {
-            parent,
-            name,
-            mode,
-            file,
-            open_existing: (!options.exclusive).then_some(access),
-            mark_holder: None,
-            delegation,
-        };
+        let create =
+            Create { parent, name, mode, file, open_existing: (!options.exclusive).then_some(access), delegation };
         let file = expect_reply!(lease.client.send_call(Call::Create(create)).await?, File)?;
         // After a redirect, the lease must be released on another shard.
         drop(start_lease());

@@ -289,6 +289,7 @@ impl Buffer {
             target: CommitTarget::File,
             keeps_base: batch.keeps_base,
             is_rewrite: batch.is_rewrite,
+            has_only_stores: !batch.shows_times,
             lock_holder: self.get_locks().get_registration(),
             atime: batch.atime,
             ctime: TimeUpdate::At(batch.ctime),

@@ -8,9 +8,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use pandofs_crdt::{FileKind, FileRecord, Inode};
-use pandofs_protocol::{
-    Call, Commit, CommitOutcome, CommitResult, CommitTarget, FileLocation, Refusal, Reply, Response, VersionId,
-};
+use pandofs_protocol::{Call, CommitResult, FileLocation, FileReference, Refusal, Reply, Response, VersionId};
 use pandofs_runtime::codec::encode;
 use pandofs_storage::{KeyRange, ScanLimit, Table};
 use pandofs_store::{SITE_LOCAL_TAG, Store, StoreError, Write, WriteBatch};
@@ -42,10 +40,10 @@ struct FileWithCopies {
 }
 
 impl FileWithCopies {
-    /// Whether `commit` is to this file, and belongs in none of its copies.
-    fn is_target(&self, commit: &Commit) -> bool {
-        let is_kept = |&version: &VersionId| version == commit.base || self.lineage.is_descendant(version, commit.base);
-        self.inodes.contains(&commit.inode) && !self.copy_versions.iter().any(is_kept)
+    /// Whether a commit to `inode` on `base` is to this file, and belongs in none of its copies.
+    fn is_target(&self, inode: Inode, base: VersionId) -> bool {
+        let is_kept = |&version: &VersionId| version == base || self.lineage.is_descendant(version, base);
+        self.inodes.contains(&inode) && !self.copy_versions.iter().any(is_kept)
     }
 }
 
@@ -104,13 +102,10 @@ pub(super) async fn trim_purge_log(store: &Store, shard: ShardId, table: &Table,
 impl NamespaceService {
     /// The response to `call` if it would revive a file in the log of `shard`. Rows never change, so this needs no lock.
     pub async fn check_purge_log(&self, shard: ShardId, call: &Call) -> Result<Option<Response>, StoreError> {
-        let (commit, purged) = match (call, call.get_only_version().map(|version| &version.target)) {
-            (Call::Revive(revive), _) => (Some(revive.commit.clone()), &revive.purged),
-            (Call::CommitFiles(commits), Some(CommitTarget::Revival(purged))) => (commits.files[0].to_commit(), purged),
-            _ => return Ok(None),
+        let Some((FileReference { inode, base: Some(base), .. }, purged)) = call.get_purged_file() else {
+            return Ok(None);
         };
-        let (Some(commit), Some(purged)) = (&commit, purged) else { return Ok(None) };
-        let (inode, mut range) = (commit.inode, KeyRange::new(encode_key(purged.located_at), encode_key(u64::MAX)));
+        let mut range = KeyRange::new(encode_key(purged.located_at), encode_key(u64::MAX));
         loop {
             // A new leader may not have applied the purge yet.
             let scan_page = || self.state.get_table(shard).scan(&range, PAGE_LIMIT);
@@ -119,7 +114,7 @@ impl NamespaceService {
             let has_file = |(key, value): &(Bytes, Bytes)| match key.get(encode_key(0).len()) {
                 None => decode_stored::<Vec<Inode>>(value).binary_search(&inode).is_ok(),
                 Some(&COPIES_SUFFIX) => {
-                    decode_stored::<Vec<FileWithCopies>>(value).iter().any(|file| file.is_target(commit))
+                    decode_stored::<Vec<FileWithCopies>>(value).iter().any(|file| file.is_target(inode, base))
                 }
                 Some(_) => false,
             };
@@ -131,10 +126,10 @@ impl NamespaceService {
                     is_deleted: true,
                     is_local_unlink: true,
                 };
-                return Ok(Some(Response::Reply(match call {
-                    Call::Revive(_) => Reply::Commit(CommitOutcome::Deleted(location)),
-                    _ => Reply::Commits(CommitResult::Refused(vec![(0, Refusal::Deleted(location))])),
-                })));
+                return Ok(Some(Response::Reply(Reply::Commits(CommitResult::Refused(vec![(
+                    0,
+                    Refusal::Deleted(location),
+                )])))));
             }
             range = range.start_after(last_key);
             self.store.router.runtime.yield_now().await;

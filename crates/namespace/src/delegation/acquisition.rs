@@ -123,7 +123,7 @@ impl NamespaceService {
         let visible = file.to_open_file(false);
         let tip = match reference.base.filter(|&base| base != visible.content.version) {
             None => BranchTip::Visible,
-            Some(base) => match file.find_successor(base, &Lineage::load(file.inode, site, view)?, false, view)? {
+            Some(base) => match file.find_successor(base, &Lineage::load(file.inode, site, view)?, view)? {
                 None => BranchTip::Base { is_overwritten: file.record.get_version(base).is_none() },
                 Some((_, content)) if content.version == visible.content.version => BranchTip::Visible,
                 Some((attributes, content)) => {

@@ -36,7 +36,7 @@ impl NamespaceService {
             if !std::mem::replace(&mut is_recalled, true) {
                 match self.recall_locks(&leader, inode, Some(holder), true, deadline).await? {
                     true => continue,
-                    false => return Ok(Some(FileLock::DELEGATION[0])),
+                    false => return Ok(Some(FileLock::DELEGATION)),
                 }
             }
             let conflict = self.find_stored_conflict(shard, &rows, &wait).or_else(|| {

@@ -3,7 +3,7 @@
 use pandofs_crdt::{
     Collision, CollisionChange, DirectoryState, EntryChange, FileUpdate, Inode, ListingChange, Plan, Stamp, UnionChange,
 };
-use pandofs_protocol::{NameHash, Truncation};
+use pandofs_protocol::NameHash;
 use pandofs_store::{Interrupt, LockMode, Write};
 use pandofs_transport::ShardId;
 use smallvec::SmallVec;
@@ -36,11 +36,10 @@ impl HeaderDeltas {
 
 impl Mutation<'_, '_> {
     pub(super) fn apply_plan(&mut self, plan: &Plan) -> Result<(), Interrupt> {
-        self.apply_commit_plan(plan, Truncation::None)
+        self.apply_commit_plan(plan, false)
     }
 
-    pub(super) fn apply_commit_plan(&mut self, plan: &Plan, truncation: Truncation) -> Result<(), Interrupt> {
-        let is_rewrite = matches!(truncation, Truncation::Applied(_));
+    pub(super) fn apply_commit_plan(&mut self, plan: &Plan, is_rewrite: bool) -> Result<(), Interrupt> {
         record_local_overwrites(self.state, &self.service.store, plan, self.transaction);
         let mut deltas = HeaderDeltas::default();
         for update in &plan.files {

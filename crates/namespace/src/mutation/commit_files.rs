@@ -1,17 +1,18 @@
 //! [`CommitFiles`]: new versions under delegations, and the return of those.
 
+use std::collections::BTreeSet;
 use std::ops::ControlFlow;
 
-use pandofs_crdt::{Inode, Plan};
+use pandofs_crdt::{Call, EntryChange, Inode, NameGroup, Plan, View};
 use pandofs_protocol::limits::{MAX_GROUP_COMMIT_COUNT, MAX_GROUP_COUNT};
 use pandofs_protocol::{
-    Attributes, Commit, CommitFiles, CommitOutcome, CommitResult, CommitTarget, Disposition, Error, FileCommit,
-    Refusal, TimeUpdate, Truncation,
+    Attributes, CommitFiles, CommitResult, CommitTarget, Disposition, Error, FileCommit, NewVersion, Refusal,
+    TimeUpdate, VersionId,
 };
 use pandofs_runtime::codec::encode_inline;
 use pandofs_runtime::probe;
 
-use super::content::CheckedCommit;
+use super::content::{CheckedCommit, validate_manifest};
 use super::{CallResult, ComputedQuery, Mutation};
 use crate::delegation::{CommitFacts, CommitQuery, DelegationRow, PlannedVersion};
 use crate::file_locks::{FileLocks, validate_locks};
@@ -32,6 +33,21 @@ pub(crate) fn validate_commits(CommitFiles { files, .. }: &CommitFiles) -> Resul
         return Err(Error::InvalidArgument);
     }
     files.iter().filter_map(|commit| commit.locks.as_ref()).try_for_each(|(_, locks)| validate_locks(locks))
+}
+
+/// Whether `commits` only return delegations and truncate files to zero.
+pub(super) fn stores_no_data(commits: &CommitFiles) -> bool {
+    let is_empty =
+        |version: &NewVersion| validate_manifest(&version.content.manifest).is_ok_and(|content| content.size == 0);
+    commits.files.iter().filter_map(|file| file.version.as_deref()).all(is_empty)
+}
+
+/// A version, and the [file](pandofs_protocol::FileReference) whose `base` it replaces.
+pub(super) struct Commit {
+    pub inode: Inode,
+    pub opened_at: u64,
+    pub base: VersionId,
+    pub version: NewVersion,
 }
 
 /// A delegation whose epoch a commit has named.
@@ -94,7 +110,7 @@ impl Mutation<'_, '_> {
                 let planned =
                     PlannedVersion { timestamp, inode: checked.inode, holder, epoch: file.epoch, base: commit.base };
                 probe!("namespace.version_planned" with planned);
-                self.finish_commit(&commit, checked, plans.next().expect("each version has a plan"))
+                self.finish_commit(checked, plans.next().expect("each version has a plan"))
             });
             delegation.into_iter().for_each(|delegation| self.apply_disposition(file, *ticket, delegation));
             attributes
@@ -111,15 +127,38 @@ impl Mutation<'_, '_> {
             versions.iter().zip(&plans).filter(|(_, plan)| versions.len() > 1 && !plan.entries.is_empty());
         let pins = self.plan_disjoint_pins(with_entries.map(|((_, checked), _)| checked.inode))?;
         let applied: Vec<_> = match pins.is_empty() {
-            true => plans.iter().zip(versions).map(|(plan, (commit, _))| (plan, commit.truncation)).collect(),
-            false => pins.iter().map(|plan| (plan, Truncation::None)).collect(),
+            true => plans.iter().zip(versions).map(|(plan, (commit, _))| (plan, commit.version.is_rewrite)).collect(),
+            false => pins.iter().map(|plan| (plan, false)).collect(),
         };
-        let results = applied.into_iter().map(|(plan, truncation)| {
-            self.apply_commit_plan(plan, truncation)?;
+        let results = applied.into_iter().map(|(plan, is_rewrite)| {
+            self.apply_commit_plan(plan, is_rewrite)?;
             self.record_kept_copies(plan)
         });
         results.fold(Ok(()), Result::and)?;
         Ok(pins.is_empty().then_some(plans))
+    }
+
+    /// Plans the pins of the revived files and conflict copies among `inodes`. A pin also changes other records and names,
+    /// which the plan of another file would overwrite. So the pins take effect before the group, and each transaction has
+    /// only those that change different rows.
+    fn plan_disjoint_pins(&mut self, inodes: impl Iterator<Item = Inode>) -> CallResult<Vec<Plan>> {
+        let (mut pins, mut changed_records, mut changed_groups) = (Vec::new(), BTreeSet::new(), BTreeSet::new());
+        for inode in inodes {
+            let plan = self.create_plan(&Call::PinFile { inode })?;
+            let records = BTreeSet::from_iter(plan.operations.iter().map(|operation| operation.inode));
+            let mut groups = BTreeSet::new();
+            for EntryChange { location, .. } in &plan.entries {
+                let parent =
+                    self.read_parent_union(location)?.map_or(location.parent, |union| union.get_representative());
+                groups.insert(NameGroup { parent, ..location.get_group() });
+            }
+            if !records.is_empty() && records.is_disjoint(&changed_records) && groups.is_disjoint(&changed_groups) {
+                changed_records.extend(records);
+                changed_groups.extend(groups);
+                pins.push(plan);
+            }
+        }
+        Ok(pins)
     }
 
     fn check_file(&mut self, file: &FileCommit) -> CallResult<Result<CheckedFile, Refusal>> {
@@ -130,10 +169,9 @@ impl Mutation<'_, '_> {
             (None, Some(_)) => None,
             (Some(version), Some(delegation)) => {
                 let commit = self.create_commit(file, delegation.facts)?;
-                let unmarked = Commit { truncation: Truncation::Applied(None), ..commit.clone() };
-                match self.check_commit(&unmarked, &self.user.create_writer(&version.credentials, commit.inode))? {
+                match self.check_commit(&commit, &self.user.create_writer(&version.credentials, commit.inode))? {
                     ControlFlow::Continue(checked) => Some((commit, checked)),
-                    ControlFlow::Break(outcome) => return Ok(Err(convert_outcome(outcome))),
+                    ControlFlow::Break(refusal) => return Ok(Err(refusal)),
                 }
             }
         };
@@ -187,15 +225,15 @@ impl Mutation<'_, '_> {
     /// If another holder can have read the base after the last edit, the times are those of the commit. So an output that was
     /// built from the base is older than the new version.
     fn create_commit(&self, file: &FileCommit, facts: CommitFacts) -> Result<Commit, Error> {
-        let mut commit = file.to_commit().expect("the commit has a version and a base");
+        let (mut version, base) = file.version.as_deref().cloned().zip(file.file.base).expect("a version has a base");
         if facts.has_other_reader {
             let raise_time = |time| resolve_time(time, self.now).map(|time| TimeUpdate::At(time.max(self.now)));
-            commit.ctime = raise_time(commit.ctime)?;
-            if !commit.is_mtime_explicit {
-                commit.content.mtime = raise_time(commit.content.mtime)?;
+            version.ctime = raise_time(version.ctime)?;
+            if !version.is_mtime_explicit {
+                version.content.mtime = raise_time(version.content.mtime)?;
             }
         }
-        Ok(commit)
+        Ok(Commit { inode: file.file.inode, opened_at: file.file.opened_at, base, version })
     }
 
     /// Serves the targets other than [`CommitTarget::File`]. Returns no attributes if it has only recreated an ancestor.
@@ -203,15 +241,12 @@ impl Mutation<'_, '_> {
         let (outcome, delegation) = match file.version.as_ref().map(|version| &version.target) {
             Some(CommitTarget::Revival(purged)) => {
                 let Some(delegation) = self.check_delegation(file)? else { return Ok(Err(Refusal::Fenced)) };
-                let commit =
-                    Commit { truncation: Truncation::Applied(None), ..self.create_commit(file, delegation.facts)? };
+                let commit = self.create_commit(file, delegation.facts)?;
                 (self.revive_file(&commit, purged.as_ref())?, Some(delegation))
             }
             _ => (self.create_conflict_copy(&self.create_commit(file, CommitFacts::default())?)?, None),
         };
-        let Some(CommitOutcome::Committed(attributes)) = outcome else {
-            return Ok(outcome.map_or(Ok(None), |outcome| Err(convert_outcome(outcome))));
-        };
+        let Some(Ok(attributes)) = outcome else { return Ok(outcome.transpose()) };
         if let Some(mut delegation) = delegation {
             let deleted = std::mem::replace(&mut delegation.inode, attributes.inode);
             delegation.locks.iter_mut().filter(|row| row.inode == deleted).for_each(|row| row.inode = attributes.inode);
@@ -248,12 +283,5 @@ fn to_refusal<T>(result: CallResult<Result<T, Refusal>>) -> CallResult<Result<T,
     match result {
         Err(Failure::Error(error)) => Ok(Err(Refusal::Failed(error))),
         result => result,
-    }
-}
-
-fn convert_outcome(outcome: CommitOutcome) -> Refusal {
-    match outcome {
-        CommitOutcome::Deleted(location) => Refusal::Deleted(location),
-        _ => Refusal::Fenced,
     }
 }

@@ -34,22 +34,14 @@ impl NamespaceService {
                 let _ = Box::pin(search).await;
             }
         };
-        match call {
-            Call::Commit(commit) => search(user, commit.inode).await,
-            Call::CommitGroup(commits) => {
-                join_all(commits.iter().map(async |(credentials, commit)| {
-                    search(&user.create_writer(credentials, commit.inode), commit.inode).await
-                }))
-                .await;
-            }
-            Call::CommitFiles(commits) => {
-                let versions = commits.files.iter().filter_map(|each| Some((each.file.inode, each.version.as_ref()?)));
-                join_all(versions.map(async |(inode, version)| {
+        if let Call::CommitFiles(commits) = call {
+            let versions = commits.files.iter().filter_map(|each| Some((each.file.inode, each.version.as_ref()?)));
+            join_all(
+                versions.map(async |(inode, version)| {
                     search(&user.create_writer(&version.credentials, inode), inode).await
-                }))
-                .await;
-            }
-            _ => {}
+                }),
+            )
+            .await;
         }
     }
 

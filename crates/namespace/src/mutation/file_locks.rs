@@ -23,10 +23,7 @@ impl Mutation<'_, '_> {
             FileLocks::load_for_holder(inode, request.holder, source)?
         };
         let inode = rows.first().ok_or(Error::LocksLost)?.inode;
-        // A delegation is only an optimization, and evicts nobody.
-        let (has_expired, may_evict) =
-            (self.service.create_expiry_check(self.shard), request.locks != FileLock::DELEGATION);
-        let is_expired = |holder| may_evict && has_expired(holder);
+        let is_expired = self.service.create_expiry_check(self.shard);
         if let Some(conflict) =
             rows.iter().find_map(|row| row.find_conflict(Some(request.holder), &request.locks, is_expired))
         {
@@ -35,7 +32,7 @@ impl Mutation<'_, '_> {
         let added = rows[0].list_added_locks(request.holder, &request.locks);
         for row in rows.iter().filter(|_| !added.is_empty()) {
             if self.load_delegation(row.inode)?.is_some_and(|delegation| delegation.excludes_locks(self.user.holder)) {
-                return Ok(LockOutcome::Conflict(FileLock::DELEGATION[0]));
+                return Ok(LockOutcome::Conflict(FileLock::DELEGATION));
             }
         }
         if let Some(reserved) = self.service.find_reserved_lock(self.shard, self.user.holder, &rows, &added) {

@@ -7,7 +7,6 @@
 mod apply;
 mod attributes;
 mod commit_files;
-mod commit_group;
 mod content;
 mod copy_access;
 mod copy_location;
@@ -21,7 +20,6 @@ mod restrictions;
 mod revival;
 mod revived_parents;
 mod rewrites;
-mod truncation;
 mod union_access;
 mod vacated_names;
 mod view;
@@ -42,7 +40,6 @@ use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
 pub(crate) use self::commit_files::validate_commits;
-pub(crate) use self::commit_group::validate_group;
 use self::excerpt::{Excerpt, ExcerptRequest, serve_excerpt};
 use self::view::LockedHeader;
 use crate::application::NodeState;
@@ -206,10 +203,11 @@ impl Mutation<'_, '_> {
         let is_deletion =
             matches!(call, Call::Unlink { .. } | Call::UnlinkUnchanged { .. } | Call::RemoveDirectory { .. });
         // A release of locks must succeed, and readers need locks too.
-        let is_return =
-            matches!(call, Call::CommitFiles(commits) if commits.files.iter().all(|file| file.version.is_none()));
-        let is_exempt = is_deletion || is_return || matches!(call, Call::SetLocks(_));
-        if !is_exempt && self.service.store.shards.is_out_of_space(self.shard) {
+        let is_exempt = || match call {
+            Call::CommitFiles(commits) => commit_files::stores_no_data(commits),
+            call => is_deletion || matches!(call, Call::SetLocks(_)),
+        };
+        if self.service.store.shards.is_out_of_space(self.shard) && !is_exempt() {
             return Err(Error::MetadataDiskFull.into());
         }
         let locate = |parent: &Inode, name: &Bytes| Location::new(*parent, name.clone());
@@ -229,11 +227,6 @@ impl Mutation<'_, '_> {
             }
             Call::Link { inode, parent, name } => self.link_file(*inode, locate(parent, name)).map(Reply::Attributes),
             Call::Rename(rename) => self.rename_entry(rename).map(Reply::Removed),
-            Call::Commit(commit) => self.commit_content(commit).map(Reply::Commit),
-            Call::Revive(revive) => {
-                Ok(self.revive_file(&revive.commit, revive.purged.as_ref())?.map_or(Reply::Done, Reply::Commit))
-            }
-            Call::CommitGroup(commits) => self.commit_group(commits).map(Reply::CommitGroup),
             Call::CommitFiles(commits) => self.commit_files(commits).map(Reply::Commits),
             Call::SetLocks(request) => self.set_locks(request).map(Reply::Locks),
             Call::SetAttributes { inode, changes, version } => {

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use futures_util::future::join_all;
 use pandofs_crdt::Location;
-use pandofs_protocol::{CommitOutcome, CommitResult, GroupOutcome, Inode, Reply};
+use pandofs_protocol::{CommitResult, Inode, Reply};
 use pandofs_store::StoreError;
 use pandofs_transport::ShardId;
 
@@ -21,14 +21,9 @@ const PARENT_TIMEOUT: Duration = Duration::from_millis(300);
 impl NamespaceService {
     /// Precedes the `reply` of the leader of `shard`.
     pub async fn keep_written_directories(&self, shard: ShardId, reply: &Reply) {
-        let files = match reply {
-            Reply::Commit(CommitOutcome::Committed(attributes)) => vec![*attributes],
-            Reply::CommitGroup(GroupOutcome::Committed(files)) => files.clone(),
-            Reply::Commits(CommitResult::Committed(files)) => files.iter().flatten().copied().collect(),
-            _ => return,
-        };
+        let Reply::Commits(CommitResult::Committed(files)) = reply else { return };
         let mut locations = BTreeMap::new();
-        for attributes in files {
+        for attributes in files.iter().flatten() {
             if let Ok(Some(record)) = load_partial_record(attributes.inode, &mut &self.state.get_table(shard)) {
                 let links = record.list_visible_links().into_iter().map(|link| (link.location.parent, link.location));
                 locations.extend(links.filter(|&(parent, _)| !self.is_known_live(shard, parent)));

@@ -23,18 +23,12 @@ impl NamespaceService {
             let (rows, is_expired) =
                 (FileLocks::load_for_handle(handle, holder, view)?, self.create_expiry_check(shard));
             if DelegationRow::load(rows[0].inode, view)?.is_some_and(|row| row.excludes_locks(caller)) {
-                return Ok(Some((rows[0].inode, FileLock::DELEGATION[0])));
+                return Ok(Some(FileLock::DELEGATION));
             }
-            let stored = rows.iter().find_map(|row| Some((row.inode, row.find_conflict(holder, &[lock], is_expired)?)));
-            Ok(stored.or_else(|| Some((rows[0].inode, self.find_reserved_lock(shard, caller, &rows, &[lock])?))))
+            let stored = rows.iter().find_map(|row| row.find_conflict(holder, &[lock], is_expired));
+            Ok(stored.or_else(|| self.find_reserved_lock(shard, caller, &rows, &[lock])))
         };
-        let find_conflict = async || self.store.reads.read(shard, read_conflict).await;
-        let mut conflict = find_conflict().await?;
-        if let Some((inode, _)) = conflict.filter(|(_, lock)| lock.is_delegation()) {
-            let _ = self.wait_for_claimant(inode, None).await;
-            conflict = find_conflict().await?;
-        }
-        Ok(Reply::ConflictingLock(conflict.map(|(_, lock)| lock)))
+        Ok(Reply::ConflictingLock(self.store.reads.read(shard, read_conflict).await?))
     }
 
     pub(super) async fn renew_locks(&self, shard: ShardId, inode: Inode, holder: LockHolder) -> QueryResult<Reply> {

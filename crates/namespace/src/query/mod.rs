@@ -64,8 +64,6 @@ impl NamespaceService {
                 Ok(Reply::Done)
             }
             Call::RenewLocks { inode, holder } => Box::pin(self.renew_locks(shard, *inode, *holder)).await,
-            Call::ClaimMapping(claim) => Box::pin(self.serve_claim(shard, user, *claim)).await.map(Reply::Claim),
-            Call::WatchClaims(watch) => Box::pin(self.watch_claims(*watch)).await.map(Reply::ClaimRequests),
             Call::Acquire(request) => Box::pin(self.serve_acquisition(shard, user, request, None))
                 .await
                 .map(|(outcome, _)| Reply::Acquisition(outcome)),

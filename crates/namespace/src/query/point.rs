@@ -4,8 +4,7 @@ use std::sync::Arc;
 
 use pandofs_crdt::{Attributes as StoredAttributes, Claim, FileKind, Location, Union};
 use pandofs_protocol::{
-    AccessMask, Attributes, Call, Entry, Error, Inode, NameHash, OpenFile, Redirect, Reply, Statistics,
-    is_directory_inode,
+    AccessMask, Attributes, Call, Entry, Error, Inode, NameHash, Redirect, Reply, Statistics, is_directory_inode,
 };
 use pandofs_store::{Interrupt, ReadView, Store};
 use pandofs_transport::ShardId;
@@ -13,14 +12,12 @@ use pandofs_transport::ShardId;
 use crate::application::NodeState;
 use crate::collection::leases::are_leases_restored;
 use crate::file::{File, load_copy_owner};
-use crate::lineage::Lineage;
 use crate::locks::{COUNTS_LOCK, get_group_lock, get_header_lock};
 use crate::permissions::User;
 use crate::removed_directory::RemovedDirectory;
 use crate::revival::{Handle, OPENED_NOW, check_not_revived};
 use crate::rows::{Counts, Header, RowKey, decode_entry, decode_stored};
 use crate::service::Failure;
-use crate::truncation::TruncationMark;
 use crate::union::StoredEntries;
 use crate::xattrs::{get_xattr, list_xattr_names};
 
@@ -50,25 +47,6 @@ impl PointReader<'_, '_> {
             }
             Call::Open { inode, mask, is_open } => {
                 Reply::File(self.open_file(user, create_handle(inode), *mask, *is_open)?.to_open_file(false))
-            }
-            &Call::CheckTruncation { inode, version, .. } => {
-                let mark = TruncationMark::load(inode, version, self.view)?;
-                Reply::Truncation(mark.map(|mark| mark.is_awaited))
-            }
-            &Call::RefreshFile { inode, mask, opened_at, base } => Reply::File(
-                self.open_file(user, Handle { site, inode, opened_at, base }, mask, true)?.to_open_file(false),
-            ),
-            Call::CheckVersion { inode, base, follows_remote } => {
-                let mut file = self.open_file(user, create_handle(inode), AccessMask::NONE, true)?;
-                let lineage = Lineage::load(file.inode, site, self.view)?;
-                let mut successor = file.find_successor(*base, &lineage, false, self.view)?;
-                if *follows_remote && successor.is_none() && file.record.get_version(*base).is_none() {
-                    successor = file.find_successor(*base, &lineage, true, self.view)?;
-                }
-                match successor {
-                    Some((attributes, content)) => Reply::File(OpenFile { attributes, content, is_created: false }),
-                    None => Reply::Done,
-                }
             }
             Call::GetXattr { inode, name } => {
                 let (kind, attributes) = self.read_stored_attributes(*inode)?;

@@ -7,8 +7,8 @@ use std::collections::BTreeMap;
 use pandofs_crdt::Link;
 use pandofs_protocol::cache::LeasedValue;
 use pandofs_protocol::{
-    AccessMask, Acquisition, Call, Commit, CommitOutcome, CommitResult, Error, FileKind, HandleAccess, Inode,
-    InodeToken, LockOutcome, Reply, Request, Response, is_directory_inode,
+    AccessMask, Acquisition, Call, CommitResult, Error, FileKind, HandleAccess, Inode, InodeToken, LockOutcome, Reply,
+    Request, Response, is_directory_inode,
 };
 use pandofs_runtime::codec::encode;
 use pandofs_store::{StoreError, Write, WriteBatch};
@@ -43,14 +43,13 @@ pub(crate) fn verify_tokens(secret: &TokenSecret, request: &Request) -> Result<V
 /// What the success of `call` proves for the inode in its `reply`. A handle keeps its access through a revival.
 fn get_opened_access(user: &User, call: &Call, reply: &Reply) -> HandleAccess {
     match (call, reply) {
-        (Call::Open { mask, .. } | Call::RefreshFile { mask, .. }, _) => (*mask).into(),
+        (Call::Open { mask, .. }, _) => (*mask).into(),
         (Call::Create(_), Reply::File(file)) if file.is_created => HandleAccess::Write,
         (Call::Create(create), _) => create.open_existing.unwrap_or_default().into(),
         (Call::CheckAccess { mask: AccessMask::READ, .. }, _) => HandleAccess::Read,
-        (Call::LocateFile { inode, .. } | Call::Commit(Commit { inode, .. }), _) => user.get_handle_access(*inode),
+        (Call::LocateFile { inode, .. }, _) => user.get_handle_access(*inode),
         (Call::Acquire(request), _) => request.mask.into(),
         (Call::CommitFiles(commits), _) => user.get_handle_access(commits.files[0].file.inode),
-        (Call::Revive(revive), _) => user.get_handle_access(revive.commit.inode),
         _ => HandleAccess::None,
     }
 }
@@ -89,12 +88,8 @@ pub(crate) fn attach_tokens(secret: &TokenSecret, user: &User, call: &Call, resp
         (_, Reply::File(file)) => Some(file.attributes.inode),
         (_, Reply::Acquisition(Acquisition::Granted(grant))) => Some(grant.visible.as_ref()?.attributes.inode),
         (_, Reply::Commits(CommitResult::Committed(files))) => Some(files.first()?.as_ref()?.inode),
-        (_, Reply::Location(location) | Reply::Commit(CommitOutcome::Deleted(location))) => Some(location.inode),
-        (
-            _,
-            Reply::Attributes(attributes)
-            | Reply::Commit(CommitOutcome::Committed(attributes) | CommitOutcome::Stale { attributes, .. }),
-        ) => Some(attributes.inode),
+        (_, Reply::Location(location)) => Some(location.inode),
+        (_, Reply::Attributes(attributes)) => Some(attributes.inode),
         _ => None,
     });
     let leased = values.iter().filter_map(|value| match value {

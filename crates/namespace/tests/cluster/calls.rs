@@ -4,8 +4,8 @@ use bytes::Bytes;
 use futures_util::future::{join, join_all};
 use pandofs_protocol::cache::LeasedValue;
 use pandofs_protocol::{
-    AccessMask, Call, CommitOutcome, Create, Error, FileKind, FileTime, Inode, NewContent, NewFile, Rename, Reply,
-    Request, Response, TimeUpdate, XattrMode,
+    AccessMask, Call, Create, Error, FileKind, FileTime, Inode, NewContent, NewFile, Rename, Reply, Request, Response,
+    TimeUpdate, XattrMode,
 };
 use pandofs_runtime_sim::Simulation;
 use pandofs_server::SimulatedCluster;
@@ -115,7 +115,7 @@ fn nodes_check_permissions() {
         assert_eq!(root.get_attributes(inherited).await.unwrap().gid, 10);
 
         owner.set_mode(file, 0o6777).await.unwrap();
-        assert!(matches!(other.write_file(file, "x").await, Ok(CommitOutcome::Committed(each)) if each.mode == 0o777));
+        assert!(matches!(other.write_file(file, "x").await, Ok(each) if each.mode == 0o777));
         owner.set_mode(file, 0o600).await.unwrap();
         assert_eq!(other.open_file(file).await, Err(Error::AccessDenied));
         let lookup = Call::Lookup { parent: ROOT, name: to_bytes("f") };

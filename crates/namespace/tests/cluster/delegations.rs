@@ -61,6 +61,7 @@ impl Buffer {
             target,
             keeps_base: false,
             is_rewrite: false,
+            has_only_stores: false,
             lock_holder: None,
             atime: None,
             ctime: edit_time,

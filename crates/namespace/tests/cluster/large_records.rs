@@ -4,7 +4,7 @@ use std::cell::Cell;
 use std::rc::Rc;
 
 use pandofs_fsck::check_cluster;
-use pandofs_protocol::{CommitOutcome, Error, Inode};
+use pandofs_protocol::{Error, Inode};
 use pandofs_runtime::probe::{ARE_PROBES_ENABLED, set_observer};
 use pandofs_runtime_sim::{Simulation, select_seeds};
 use pandofs_server::SimulatedCluster;
@@ -130,8 +130,7 @@ async fn run_random_call(simulation: &Simulation, session: &Session, directories
         5..7 => session.remove(parent, &name, false).await,
         7 => session.set_mode(entry.inode, 0o600 + generate_below(2) as u16).await.map(drop),
         _ => {
-            let outcome = session.write_file(entry.inode, &format!("first {}", generate_below(30))).await?;
-            assert!(matches!(outcome, CommitOutcome::Committed(_)), "{outcome:?}");
+            session.write_file(entry.inode, &format!("first {}", generate_below(30))).await?;
             Ok(())
         }
     }

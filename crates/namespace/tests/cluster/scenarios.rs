@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use pandofs_crdt::testing::{Command, SITE_NAMES, Scenario, load_all_scenarios, mask_suffix_ids};
 use pandofs_fsck::check_cluster;
-use pandofs_protocol::{CommitOutcome, Inode};
+use pandofs_protocol::Inode;
 use pandofs_runtime_sim::Simulation;
 use pandofs_transport::SiteId;
 
@@ -36,8 +36,7 @@ pub async fn run_command(session: &Session, command: &Command) {
             session.create_file(parent, name, content).await.map(drop)
         }
         Command::Write { path, content } => {
-            let outcome = session.write_file(get_node(path).attributes.inode, content).await;
-            outcome.map(|outcome| assert!(matches!(outcome, CommitOutcome::Committed(_))))
+            session.write_file(get_node(path).attributes.inode, content).await.map(drop)
         }
         Command::Remove { path } => {
             let node = get_node(path);

@@ -9,9 +9,11 @@ use bytes::Bytes;
 use pandofs_chunks::Manifest;
 use pandofs_protocol::cache::{CacheRequest, LeasedValue};
 use pandofs_protocol::{
-    AccessMask, AttributeChanges, Attributes, Call, Commit, CommitOutcome, Conflict, Create, Credentials,
-    DirectoryEntry, DirectoryPage, Error, HolderId, Inode, ListDirectory, NameHash, NewContent, NewFile, OpenFile,
-    Redirect, Rename, Reply, Request, RequestId, Response, ShardMap, Statistics, VersionId,
+    AccessLevel, AccessMask, Acquire, Acquisition, AttributeChanges, Attributes, BufferId, Call, CommitFiles,
+    CommitResult, CommitTarget, Conflict, Create, Credentials, DirectoryEntry, DirectoryPage, Disposition, Error,
+    FileCommit, FilePoll, FileReference, FileReport, HolderId, Inode, ListDirectory, NameHash, NewContent, NewFile,
+    NewVersion, OpenFile, Redirect, Refusal, Rename, Reply, Request, RequestId, Response, ShardMap, Statistics,
+    TimeUpdate, VersionId,
 };
 use pandofs_server::SimulatedCluster;
 use pandofs_store::LeasePoll;
@@ -54,7 +56,7 @@ pub fn decode_content(manifest: &Bytes) -> String {
 }
 
 pub fn create_file_call(parent: Inode, name: &str, file: NewFile) -> Create {
-    Create { parent, name: to_bytes(name), mode: 0o644, file, open_existing: None, mark_holder: None, delegation: None }
+    Create { parent, name: to_bytes(name), mode: 0o644, file, open_existing: None, delegation: None }
 }
 
 pub fn create_rename(source: (Inode, &str), target: (Inode, &str)) -> Rename {
@@ -80,7 +82,7 @@ impl Session {
         let client = router.runtime.generate_random();
         Self {
             credentials,
-            holder: None,
+            holder: Some(HolderId(client)),
             router,
             site,
             client,
@@ -145,7 +147,6 @@ impl Session {
                 Response::Error(error) => return Err(error),
                 response @ (Response::Leased(..)
                 | Response::WithTokens(..)
-                | Response::WithClaim(..)
                 | Response::WithReceipt(..)
                 | Response::WithTime(..)
                 | Response::MissingToken(_)) => {
@@ -212,35 +213,64 @@ impl Session {
         Ok(self.create(create_file_call(parent, name, NewFile::Regular(create_content(text)))).await?.attributes.inode)
     }
 
-    pub async fn commit(
-        &self,
-        inode: Inode,
-        base: VersionId,
-        text: &str,
-        rebase_on_remote: bool,
-    ) -> Result<CommitOutcome, Error> {
-        call_for!(
-            self,
-            Commit,
-            Call::Commit(Commit {
-                inode,
-                base,
-                content: create_content(text),
-                rebase_on_remote,
-                keeps_base: false,
-                opened_at: u64::MAX,
-                lock_holder: None,
-                stale_count: 0,
-                ctime: pandofs_protocol::TimeUpdate::Now,
-                is_mtime_explicit: true,
-                truncation: pandofs_protocol::Truncation::None,
-                atime: None
-            })
-        )
+    /// Acquires the delegation for this commit alone.
+    pub async fn commit(&self, inode: Inode, base: VersionId, text: &str) -> Result<Attributes, Refusal> {
+        let (ticket, level, mask) = (self.sequence.get() + 1, AccessLevel::Write, AccessMask::WRITE);
+        let file = FileReference { inode, buffer: BufferId(ticket), opened_at: u64::MAX, base: Some(base) };
+        let request = Acquire {
+            file,
+            level,
+            ticket,
+            mask,
+            is_open: true,
+            may_queue: true,
+            epoch: None,
+            lease_holder: None,
+            lock_holder: None,
+        };
+        let epoch = loop {
+            if let Acquisition::Granted(grant) =
+                call_for!(self, Acquisition, Call::Acquire(request)).map_err(Refusal::Failed)?
+            {
+                break grant.delegation.unwrap().epoch;
+            }
+        };
+        let send_commit = async |version| {
+            let files = vec![FileCommit { file, epoch, version, disposition: Disposition::Return, locks: None }];
+            call_for!(self, Commits, Call::CommitFiles(CommitFiles { ticket, files }))
+        };
+        let version = NewVersion {
+            credentials: self.credentials.clone(),
+            content: create_content(text),
+            target: CommitTarget::File,
+            keeps_base: false,
+            is_rewrite: false,
+            has_only_stores: false,
+            lock_holder: None,
+            atime: None,
+            ctime: TimeUpdate::Now,
+            is_mtime_explicit: true,
+        };
+        let result = match send_commit(Some(version.into())).await {
+            Ok(CommitResult::Committed(files)) => Ok(files[0].unwrap()),
+            Ok(CommitResult::Refused(mut refusals)) => Err(refusals.remove(0).1),
+            Err(error) => Err(Refusal::Failed(error)),
+        };
+        if result.is_err() {
+            send_commit(None).await.unwrap();
+        }
+        let (shard, reports) =
+            (self.get_shard(&Call::Acquire(request)), vec![FileReport::Unwatch { buffer: file.buffer }]);
+        let poll = FilePoll { shard, ticket, reports, received: None, session: None, description: String::new() };
+        self.call(Call::PollFiles(poll)).await.unwrap();
+        result
     }
 
-    pub async fn write_file(&self, inode: Inode, text: &str) -> Result<CommitOutcome, Error> {
-        self.commit(inode, self.open_file(inode).await?.content.version, text, false).await
+    pub async fn write_file(&self, inode: Inode, text: &str) -> Result<Attributes, Error> {
+        self.commit(inode, self.open_file(inode).await?.content.version, text).await.map_err(|refusal| match refusal {
+            Refusal::Failed(error) => error,
+            refusal => panic!("the commit to {inode} was refused: {refusal:?}"),
+        })
     }
 
     pub async fn link(&self, inode: Inode, parent: Inode, name: &str) -> Result<Attributes, Error> {

@@ -2,8 +2,8 @@
 
 use pandofs_crdt::testing::mask_suffix_ids;
 use pandofs_protocol::{
-    Call, ClaimAction, ClaimTicket, Claimant, CommitOutcome, ConflictKind, FileLocation, Inode, MappingClaim, Reply,
-    VersionId,
+    AccessLevel, AccessMask, Acquire, Acquisition, BranchTip, BufferId, Call, ConflictKind, FileLocation,
+    FileReference, Inode, Refusal, Reply, VersionId,
 };
 use pandofs_runtime_sim::Simulation;
 
@@ -18,15 +18,31 @@ async fn get_version(session: &Session, inode: Inode) -> VersionId {
 }
 
 async fn commit_version(session: &Session, inode: Inode, base: VersionId, text: &str) -> VersionId {
-    match session.commit(inode, base, text, false).await {
-        Ok(CommitOutcome::Committed(attributes)) => attributes.version.unwrap(),
-        outcome => panic!("unexpected outcome {outcome:?}"),
-    }
+    session.commit(inode, base, text).await.unwrap().version.unwrap()
 }
 
-fn get_stale_content(outcome: CommitOutcome) -> String {
-    let CommitOutcome::Stale { content, .. } = outcome else { panic!("unexpected outcome {outcome:?}") };
-    decode_content(&content.manifest)
+/// The tip of the branch of `base`, and the visible content.
+async fn find_tip(session: &Session, inode: Inode, base: VersionId) -> (BranchTip, String) {
+    let (file, level, mask) = (
+        FileReference { inode, buffer: BufferId(0), opened_at: u64::MAX, base: Some(base) },
+        AccessLevel::Committed,
+        AccessMask::READ,
+    );
+    let request = Acquire {
+        file,
+        level,
+        ticket: 1,
+        mask,
+        is_open: true,
+        may_queue: true,
+        epoch: None,
+        lease_holder: None,
+        lock_holder: None,
+    };
+    let Ok(Reply::Acquisition(Acquisition::Granted(grant))) = session.call(Call::Acquire(request)).await else {
+        panic!("{request:?} was not granted")
+    };
+    (grant.tip, decode_content(&grant.visible.unwrap().content.manifest))
 }
 
 #[test]
@@ -37,17 +53,13 @@ fn commit_is_stale_after_a_local_write_and_concurrent_after_a_remote_one() {
         let inode = local.create_file(ROOT, "f", "zero").await.unwrap();
         let first = get_version(&local, inode).await;
         let base = commit_version(&local, inode, first, "one").await;
-        assert_eq!(get_stale_content(local.commit(inode, first, "lost", false).await.unwrap()), "one");
-        assert!(matches!(
-            local.call(Call::CheckVersion { inode, base: first, follows_remote: false }).await,
-            Ok(Reply::File(_))
-        ));
+        assert_eq!(local.commit(inode, first, "lost").await, Err(Refusal::Fenced));
+        assert_eq!(find_tip(&local, inode, first).await, (BranchTip::Visible, "one".into()));
 
         merge_sites(&cluster).await;
         remote.write_file(inode, "remote").await.unwrap();
         merge_sites(&cluster).await;
-        assert_eq!(get_stale_content(local.commit(inode, base, "lost", true).await.unwrap()), "remote");
-        assert_eq!(local.call(Call::CheckVersion { inode, base, follows_remote: false }).await, Ok(Reply::Done));
+        assert_eq!(find_tip(&local, inode, base).await, (BranchTip::Base { is_overwritten: true }, "remote".into()));
         let base = commit_version(&local, inode, base, "two").await;
         commit_version(&local, inode, base, "three").await;
 
@@ -76,9 +88,9 @@ fn commit_to_a_deleted_file_tells_who_deleted_it_and_where_it_was() {
             let expected = FileLocation { inode, parent, name: to_bytes("f"), is_deleted: true, is_local_unlink };
             let location = session.call(Call::LocateFile { inode, opened_at: u64::MAX, base: Some(base) }).await;
             assert_eq!(location, Ok(Reply::Location(expected.clone())));
-            match session.commit(inode, base, "one", false).await.unwrap() {
-                CommitOutcome::Committed(attributes) => assert!(is_local_unlink && attributes.link_count == 0),
-                outcome => assert_eq!((outcome, is_local_unlink), (CommitOutcome::Deleted(expected), false)),
+            match session.commit(inode, base, "one").await {
+                Ok(attributes) => assert!(is_local_unlink && attributes.link_count == 0),
+                outcome => assert_eq!((outcome, is_local_unlink), (Err(Refusal::Deleted(expected)), false)),
             }
             assert_eq!(session.set_mode(inode, 0o600).await.unwrap().link_count, 0);
             assert_eq!(session.get_attributes(parent).await.unwrap().link_count, 0);
@@ -125,17 +137,5 @@ fn every_kind_of_conflict_is_listed_with_its_visible_path() {
             (ConflictKind::MoveUndone, "b"),
         ];
         assert_eq!(actual, expected.map(|(kind, path)| (kind, path.to_string())));
-    });
-}
-
-#[test]
-fn an_attempt_that_its_release_has_overtaken_claims_nothing() {
-    Simulation::run(1, async |simulation| {
-        let cluster = start_cluster(simulation, 1, 4000).await;
-        let session = Session::open(&cluster, 0);
-        let inode = session.create_file(ROOT, "f", "").await.unwrap();
-        let claim = ClaimTicket { claimant: Claimant(1), token: 2, lease_holder: None }.to_claim(inode);
-        session.call(Call::ClaimMapping(MappingClaim { action: ClaimAction::Release, ..claim })).await.unwrap();
-        assert_eq!(session.call(Call::ClaimMapping(claim)).await, Ok(Reply::Claim(None)));
     });
 }

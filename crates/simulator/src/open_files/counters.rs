@@ -1,6 +1,7 @@
 //! Processes increment the same bytes atomically through shared mappings, without a lock.
 //!
-//! A counter must have each increment that was saved. Without faults, each increment must see all earlier ones.
+//! A counter must have each increment that was saved. Until a mount is evicted or a call fails, each increment and each read
+//! must see all earlier increments.
 
 use std::cell::RefCell;
 
@@ -33,7 +34,7 @@ impl Counters {
                 let counter = &mut self.0.borrow_mut()[index];
                 process.log_edit(format_args!("increments counter {index} from {value}"));
                 let is_valid =
-                    value == counter.stored_count || value < counter.stored_count && !process.run.is_undisturbed();
+                    value == counter.stored_count || value < counter.stored_count && !process.run.has_all_edits();
                 assert!(is_valid, "process {} loads {value} from counter {index}, which is {counter:?}", process.id);
                 let Some(count) = counter.stored_count.checked_add(1) else { return value };
                 counter.stored_count = count;
@@ -66,7 +67,7 @@ impl Counters {
             };
             assert_eq!(content.len(), FILE_BYTES, "process {} reads a part of the counters", process.id);
             for (index, (before, after)) in before.iter().zip(*self.0.borrow()).enumerate() {
-                let least_count = if process.run.is_undisturbed() { before.stored_count } else { before.saved_count };
+                let least_count = if process.run.has_all_edits() { before.stored_count } else { before.saved_count };
                 let (value, expected) = (content[index * COUNTER_STRIDE], least_count..=after.stored_count);
                 assert!(
                     expected.contains(&value),

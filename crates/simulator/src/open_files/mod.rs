@@ -101,6 +101,11 @@ impl Run {
         !(self.settings.has_node_faults || self.settings.has_mount_faults || self.settings.has_scaled_timeouts)
     }
 
+    /// Whether no unsaved edit can have been lost so far. Those of a dead mount are lost at its eviction.
+    fn has_all_edits(&self) -> bool {
+        self.get_eviction_count() + self.failed_step_count.get() == 0
+    }
+
     /// An upper bound, for delegations and locks together.
     fn get_eviction_count(&self) -> u64 {
         ["namespace.delegation_evicted", "namespace.lock_holder_evicted"]

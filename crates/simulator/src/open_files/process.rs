@@ -69,7 +69,7 @@ impl Process {
                         | ClientError::OutcomeUnknown { .. }
                         | ClientError::Content(_)
                         | ClientError::Contended
-                        | ClientError::Namespace(NamespaceError::MetadataDiskFull | NamespaceError::ClaimantSilent)
+                        | ClientError::Namespace(NamespaceError::MetadataDiskFull)
                 )
         );
         probe!("simulator.file_fenced" if is_fenced);

@@ -56,9 +56,7 @@ impl Slots {
         let (before, run) = (self.0.borrow().clone(), &process.run);
         let (marker, data) = (read_file(PATHS[1]).await?, read_file(PATHS[0]).await?);
         // A file that cannot be committed in time does not delay the recall of another.
-        let is_ordered = !run.settings.has_node_faults
-            && !run.settings.has_scaled_timeouts
-            && run.get_eviction_count() + run.failed_step_count.get() == 0;
+        let is_ordered = !run.settings.has_node_faults && !run.settings.has_scaled_timeouts && run.has_all_edits();
         for (&id, slot) in self.0.borrow().iter() {
             let expected = before.get(&id).map_or(0, |slot| slot.saved)..=slot.written;
             let values = [&data, &marker].map(|content| {

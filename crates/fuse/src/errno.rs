@@ -49,6 +49,7 @@ impl From<VfsError> for Failure {
             VfsError::Client(error) => return error.into(),
             VfsError::UnknownHandle => Errno::EBADF,
             VfsError::OutdatedNode => Errno::ESTALE,
+            VfsError::RefusedReadAhead => return Errno::EIO.into(),
             VfsError::NoSuchOffset => Errno::ENXIO,
             VfsError::RetiredNode | VfsError::StaleSize => Errno::EIO,
         };

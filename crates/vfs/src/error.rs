@@ -15,4 +15,7 @@ pub enum Error {
     RetiredNode,
     #[error("the kernel did not adopt the size of the file before the timeout")]
     StaleSize,
+    /// The kernel does not report it, and asks again for the pages that it needs.
+    #[error("the read-ahead keeps pages locked that the mount must drop")]
+    RefusedReadAhead,
 }

@@ -8,7 +8,7 @@
 //! | Rule | What the mount does |
 //! |---|---|
 //! | K1 | It takes the inode lock before a delegation is returned, so that no `write` or truncation is cut in two. |
-//! | K2 | To drop pages, it suspends fills and edits, and invalidates around the pages that waiting requests keep locked. |
+//! | K2 | To drop pages, it suspends fills and edits, and invalidates around the pages that waiting requests keep locked. It fails a read-ahead that keeps further pages locked. |
 //! | K3 | It waits for the write-backs in flight, which an invalidation does not do on older kernels. |
 //! | K4 | To collect stores, it starts the write-backs and applies K3. |
 //! | K5 | After a change of size that the kernel does not apply itself, it sends the size until it reads it back. Attribute replies, locks and short fills wait for that. |

@@ -1,11 +1,13 @@
 //! The system calls on an open file of the model.
 
+use std::collections::VecDeque;
+use std::ops::Range;
 use std::rc::Rc;
 
 use pandofs_client::{AttributeChanges, FileLock, LockOwner, LockRange};
 
 use super::inode::{KernelInode, Page};
-use super::{FakeMount, MAX_WRITE_BYTES, PAGE_BYTES};
+use super::{FakeMount, MAX_FILL_BYTES, MAX_WRITE_BYTES, PAGE_BYTES};
 use crate::state::pages::ALL_PAGES;
 use crate::{Error, HandleId, OpenFlags, WriteRequest};
 
@@ -70,6 +72,28 @@ impl Descriptor {
             }
         }
         Ok(page)
+    }
+
+    /// `POSIX_FADV_WILLNEED`. It locks the pages that have no data, up to the first that has, and then fills them in requests
+    /// of [`MAX_FILL_BYTES`], one at a time. It ignores their errors.
+    pub async fn read_ahead(&self, range: Range<u64>) {
+        let offsets = (range.start..range.end.min(self.get_cached_size())).step_by(PAGE_BYTES as usize);
+        let pages = Vec::from_iter(offsets.map(|offset| self.inode.get_page(offset)));
+        let mut locks = VecDeque::from_iter(
+            pages.iter().map_while(|page| page.lock.try_lock().ok().filter(|_| page.data.borrow().is_none())),
+        );
+        for batch in pages[..locks.len()].chunks((MAX_FILL_BYTES / PAGE_BYTES) as usize) {
+            let (offset, length) = (batch[0].offset, batch.len() * PAGE_BYTES as usize);
+            self.inode.wait_for_write_backs(&(offset..offset + length as u64)).await;
+            let read = self.mount.vfs.read_data(self.thread, self.id, offset, length as u32, true);
+            if let Ok(mut data) = self.mount.send_request(read).await.map(Vec::from) {
+                data.resize(length, 0);
+                for (page, data) in batch.iter().zip(data.chunks(PAGE_BYTES as usize)) {
+                    page.data.replace(Some(data.to_vec()));
+                }
+            }
+            locks.drain(..batch.len());
+        }
     }
 
     /// `pread`.

@@ -22,6 +22,7 @@ use crate::{Caller, Error, NodeId, OpenFlags, Vfs};
 pub const PAGE_BYTES: u64 = 4096;
 /// A longer direct write is sent in several requests.
 pub const MAX_WRITE_BYTES: usize = 16 << 10;
+pub const MAX_FILL_BYTES: u64 = 128 << 10;
 const MAX_DELAY: Duration = Duration::from_micros(200);
 
 pub struct FakeMount {

@@ -5,9 +5,9 @@ use std::time::Duration;
 use bytes::Bytes;
 use pandofs_client::open_file::File;
 
-use super::{DropGuard, Node};
+use super::{DropGuard, Node, run_until};
 use crate::Error;
-use crate::state::pages::{Activity, PageEvent};
+use crate::state::pages::{Activity, PageEvent, may_read_ahead_continue};
 use crate::state::readers::ReaderEvent;
 
 /// The kernel repeats a page fault that has failed, and then holds the lock of its process's address space. So for this
@@ -46,7 +46,11 @@ impl Node {
         }
         let _read = self.start_cached_read(thread);
         let _fill = self.start_activity(Activity::Fill { pages: self.align_range(range.clone()), start_time });
-        let data = self.read_current_pages(file, offset, length).await.inspect_err(|&error| {
+        let refusal_count = self.get_state().pages.get_refusal_count();
+        let refusal = self
+            .wait_until(|state| may_read_ahead_continue(&range) && state.pages.get_refusal_count() != refusal_count);
+        let result = run_until(self.read_current_pages(file, offset, length), refusal).await;
+        let data = result.ok_or(Error::RefusedReadAhead)?.inspect_err(|&error| {
             if length as u64 <= self.mount.features.page_bytes && error != pandofs_client::Error::Cancelled.into() {
                 self.failed_fill.set(Some(FailedFill { offset, error, time: self.get_time() }));
             }

@@ -18,6 +18,8 @@ const FIRST_PROBE_INTERVAL: Duration = Duration::from_millis(2);
 const MAX_PROBE_INTERVAL: Duration = Duration::from_secs(1);
 /// A call on the pages of a waiting cached write that takes longer has reached the page that the write keeps locked.
 const WRITTEN_PAGE_TIMEOUT: Duration = Duration::from_millis(250);
+/// A call that takes longer beside a long fill can have reached a further page of that read-ahead.
+const READ_AHEAD_TIMEOUT: Duration = Duration::from_millis(10);
 
 impl Node {
     pub(super) fn align_range(&self, range: Range<u64>) -> Range<u64> {
@@ -47,10 +49,21 @@ impl Node {
                 }
             } else if !range.is_empty() {
                 let lock = self.wait_until(|state| state.pages.find_locked_pages(&range).is_some());
-                if run_until(call(range.clone()), lock).await.is_none() {
+                let interruption = run_until(lock, self.refuse_read_ahead(range.end));
+                if run_until(call(range.clone()), interruption).await.is_none() {
                     remaining_ranges.push(range);
                 }
             }
+        }
+    }
+
+    /// Fails the fills behind which pages before `end` can be locked, so that the kernel sends the requests for those. It
+    /// reports no error of a read-ahead, and asks again for each page that it needs. Never completes.
+    async fn refuse_read_ahead(&self, end: u64) {
+        loop {
+            self.wait_until(|state| state.pages.may_have_unsent_fill(end)).await;
+            self.get_runtime().sleep(READ_AHEAD_TIMEOUT).await;
+            self.apply_page_event(PageEvent::ReadAheadRefused);
         }
     }
 

@@ -6,6 +6,8 @@ use std::time::Duration;
 use super::UNKNOWN_THREAD;
 
 pub const ALL_PAGES: Range<u64> = 0..1 << 62;
+/// The lowest limit that a kernel has for one request.
+const MIN_FULL_FILL_BYTES: u64 = 128 << 10;
 
 /// Something that is in progress on a node.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -38,6 +40,8 @@ pub enum PageEvent {
     FoundOutdated,
     CachedWriteEnded,
     AllDropped,
+    /// The waiting fills that can be part of a longer read-ahead must fail.
+    ReadAheadRefused,
 }
 
 #[derive(Debug, PartialEq, Eq)]
@@ -53,10 +57,16 @@ pub struct PageState {
     activities: Vec<Activity>,
     /// Covers the fills since the last cached write. The thread is unknown if they were by several.
     recent_fills: Option<(u32, Range<u64>)>,
+    refusal_count: u64,
 }
 
 pub fn intersect_ranges(first: &Range<u64>, second: &Range<u64>) -> Option<Range<u64>> {
     Some(first.start.max(second.start)..first.end.min(second.end)).filter(|range| !range.is_empty())
+}
+
+/// The kernel locks all pages of a read-ahead at once. If they exceed one request, it sends the next only after the reply.
+pub fn may_read_ahead_continue(fill: &Range<u64>) -> bool {
+    fill.end - fill.start >= MIN_FULL_FILL_BYTES
 }
 
 impl PageState {
@@ -77,7 +87,19 @@ impl PageState {
             PageEvent::FoundOutdated => (self.has_pages, self.has_outdated_pages) = (true, true),
             PageEvent::CachedWriteEnded => self.recent_fills = None,
             PageEvent::AllDropped => (self.has_pages, self.has_outdated_pages) = (false, false),
+            PageEvent::ReadAheadRefused => self.refusal_count += 1,
         }
+    }
+
+    pub fn get_refusal_count(&self) -> u64 {
+        self.refusal_count
+    }
+
+    /// Whether the kernel can keep pages before `end` locked that no request has named yet.
+    pub fn may_have_unsent_fill(&self, end: u64) -> bool {
+        self.activities.iter().any(|activity| {
+            matches!(activity, Activity::Fill { pages, .. } if may_read_ahead_continue(pages) && pages.end < end)
+        })
     }
 
     pub fn has_pages(&self) -> bool {

@@ -1,7 +1,7 @@
 //! Appends and truncations beside other mounts and readers.
 
 use futures_util::future::join_all;
-use pandofs_vfs::fake::MAX_WRITE_BYTES;
+use pandofs_vfs::fake::{MAX_FILL_BYTES, MAX_WRITE_BYTES};
 
 use crate::fixture::*;
 
@@ -76,4 +76,31 @@ fn seek_finds_the_end_after_an_append_beyond_unsaved_bytes() {
         second.write_at(0, b"two").await.unwrap();
         assert_eq!(second.seek_end().await, Ok(6));
     });
+}
+
+#[test]
+fn truncation_completes_beside_a_read_ahead_of_several_requests() {
+    const FILE_BYTES: u64 = 4 * MAX_FILL_BYTES;
+    for is_same_mount in [false, true] {
+        run_test(&[1; FILE_BYTES as usize], async |fixture| {
+            let mount = fixture.create_mount(AUSTIN);
+            let reader = fixture.open_file(&mount, READ).await;
+            let writer =
+                fixture.open_file(&if is_same_mount { mount } else { fixture.create_mount(AUSTIN) }, WRITE).await;
+            let truncate = async {
+                for size in (FILE_BYTES - 30..FILE_BYTES).rev() {
+                    writer.set_size(size).await.unwrap();
+                    writer.sync().await.unwrap();
+                    fixture.sleep_briefly().await;
+                }
+            };
+            let read = async || {
+                reader.drop_clean_pages();
+                reader.read_ahead(0..FILE_BYTES).await;
+                assert_eq!(reader.read_at(0, 10).await.unwrap(), [1; 10]);
+            };
+            fixture.repeat_during(truncate, read).await;
+            assert_eq!(reader.seek_end().await, Ok(FILE_BYTES - 30));
+        });
+    }
 }

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """A process has appended one line through O_RDWR | O_APPEND, and is idle. On its mount, one process reads the file and another
 calls lseek(SEEK_END). A second mount rewrites the file repeatedly. Control: the idle handle is O_WRONLY | O_APPEND.
-Right outcome: each read returns one version, and no call fails or takes 0.9 s."""
+Right outcome: each read has only pages and a length of the versions that it overlaps, and no call fails or takes 0.9 s."""
 
 import os
 import time
@@ -9,17 +9,11 @@ from collections import Counter
 from pathlib import Path
 
 from common import IS_CONTROL, PROCESS_CONTEXT, Cluster, Result, run_case
+from rewrites import Rewrites
 
 DURATION_SECONDS = 15
 SLOW_SECONDS = 0.9
-VERSIONS = [b"a" * 30000, b"b" * 20000, b"c" * 10000]
-
-
-def rewrite_file(path: Path) -> None:
-    while True:
-        for content in VERSIONS:
-            path.write_bytes(content)
-            time.sleep(float(os.environ.get("REWRITE_DELAY", "0")))
+REWRITES = Rewrites([30000, 20000, 10000])
 
 
 def seek_end(descriptor: int) -> str:
@@ -28,8 +22,8 @@ def seek_end(descriptor: int) -> str:
 
 
 def read_version(descriptor: int) -> str:
-    data = os.pread(descriptor, 1 << 20, 0)
-    return "right" if data in (*VERSIONS, b"") else "zeros" if 0 in data else "mixed" if len(set(data)) > 1 else "short"
+    outcome = REWRITES.classify_read(descriptor)
+    return "right" if outcome in ("whole", "overlapping") else outcome
 
 
 def repeat_call(call, path: Path, results) -> None:
@@ -50,10 +44,10 @@ def check_calls(work_directory: Path) -> Result:
     cluster = Cluster(work_directory, "--sites 1 --shards 2 --mounts 2")
     path, other_path = (cluster.get_mount("austin", index) / "file" for index in range(2))
     appender = os.open(path, (os.O_WRONLY if IS_CONTROL else os.O_RDWR) | os.O_APPEND | os.O_CREAT)
-    os.write(appender, VERSIONS[0])
+    os.write(appender, REWRITES.create_content(0))
     os.fsync(appender)
     results, calls = PROCESS_CONTEXT.Queue(), [read_version] if os.environ.get("NO_SEEK") else [read_version] + [seek_end] * int(os.environ.get("SEEKER_COUNT", "1"))
-    PROCESS_CONTEXT.Process(target=rewrite_file, args=(other_path,)).start()
+    PROCESS_CONTEXT.Process(target=REWRITES.rewrite_file, args=(other_path, float(os.environ.get("REWRITE_DELAY", "0")))).start()
     for call in calls:
         PROCESS_CONTEXT.Process(target=repeat_call, args=(call, path, results)).start()
     outcomes = [results.get() for _ in calls]

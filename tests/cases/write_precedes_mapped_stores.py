@@ -1,6 +1,7 @@
 #!/usr/bin/env python3
 """A worker stores to a mapping of `cause`, appends to `effect`, and keeps both open. Its parent then makes the mount save
-`effect`, by a mkdir or by a read. Control: the worker uses pwrite instead of the mapping.
+`effect`, by a mkdir or by another mount's edit. It also tries a read, which need not save it.
+Control: the worker uses pwrite instead of the mapping.
 Right outcome: another site that shows the append shows the stores too."""
 
 import mmap
@@ -42,12 +43,14 @@ def read_remote_files(cluster: Cluster, name: str, trigger_commit: Callable[[Pat
 
 
 def check_order(work_directory: Path) -> Result:
-    cluster = Cluster(work_directory, "--sites 2 --shards 2")
+    cluster = Cluster(work_directory, "--sites 2 --shards 2 --mounts 2")
     contents = {
         "mkdir": read_remote_files(cluster, "mkdir", lambda directory: (directory / "other").mkdir()),
-        "read": read_remote_files(cluster, "read", lambda directory: (directory / "effect").read_bytes()),
+        "edit": read_remote_files(cluster, "edit", lambda _: os.truncate(cluster.get_mount("austin", 1) / "edit/effect", 4)),
     }
-    return Result(set(contents.values()) == {(b"done", b"new")}, f"effect and cause by trigger: {contents}")
+    after_read = read_remote_files(cluster, "read", lambda directory: (directory / "effect").read_bytes())
+    is_passed = set(contents.values()) == {(b"done", b"new")} and (after_read[0] == b"" or after_read == (b"done", b"new"))
+    return Result(is_passed, f"effect and cause by trigger: {contents}, {after_read=}")
 
 
 run_case(check_order)

@@ -22,10 +22,6 @@ pub enum Error {
     Contended,
     #[error("the handle has not read the version that another handle of this client is using; the call had no effect")]
     OtherVersionInUse,
-    #[error(
-        "the handle has neither a lock nor has it read the version of another site that it shows; open the file again"
-    )]
-    OutdatedHandle,
     #[error("another client has taken over the file before this one had saved its edits; open the file again")]
     Fenced,
     #[error("the call was cancelled, and had no effect")]

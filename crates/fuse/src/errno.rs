@@ -28,14 +28,13 @@ impl From<Error> for Failure {
             Error::Content(ChunkError::NoSpace) => Errno::ENOSPC,
             Error::Cancelled => Errno::EINTR,
             Error::Locked => Errno::EAGAIN,
-            Error::OutdatedHandle => Errno::ESTALE,
+            Error::OtherVersionInUse => Errno::ESTALE,
             Error::WrongAccessMode => Errno::EBADF,
             Error::OutcomeUnknown { .. } => Errno::ETIMEDOUT,
             Error::Content(_)
             | Error::Unavailable { .. }
             | Error::Contended
             | Error::Fenced
-            | Error::OtherVersionInUse
             | Error::Rejected
             | Error::UnexpectedReply => Errno::EIO,
         };

@@ -106,14 +106,19 @@ impl Buffer {
 
     /// Joins the running acquisition, which can be for a lower level, or starts one.
     pub fn start_acquisition(self: &Rc<Self>, caller: &Caller, level: Level) -> SharedTask {
+        self.start_acquisition_task(caller, level, true)
+    }
+
+    /// Unless `may_queue` is set, it obtains a delegation only if that is free.
+    pub fn start_acquisition_task(self: &Rc<Self>, caller: &Caller, level: Level, may_queue: bool) -> SharedTask {
         let index = usize::from(level >= Level::Write);
         let create_task = || {
             let (buffer, caller, activity) = (self.clone(), caller.clone(), self.start_activity(Activity::Other));
             let task = self.client.run_detached(async move {
                 let result = match level {
                     Level::None | Level::Read => buffer.fetch_version(&caller, AccessLevel::Read, None).await,
-                    Level::Write => buffer.acquire_delegation(&caller, AccessLevel::Write).await,
-                    Level::Map => buffer.acquire_delegation(&caller, AccessLevel::Map).await,
+                    Level::Write => buffer.acquire_delegation(&caller, AccessLevel::Write, may_queue).await,
+                    Level::Map => buffer.acquire_delegation(&caller, AccessLevel::Map, may_queue).await,
                 };
                 drop((buffer.acquisitions[index].take(), activity));
                 result
@@ -136,7 +141,12 @@ impl Buffer {
     }
 
     /// The buffer can lack `level` afterwards, if a recall has overtaken the grant.
-    async fn acquire_delegation(self: &Rc<Self>, caller: &Caller, level: AccessLevel) -> Result<(), Error> {
+    async fn acquire_delegation(
+        self: &Rc<Self>,
+        caller: &Caller,
+        level: AccessLevel,
+        may_queue: bool,
+    ) -> Result<(), Error> {
         let is_awaited = || {
             self.is_savable()
                 || self.has_activity(|activity| matches!(activity, Activity::Waiter(Level::Write | Level::Map)))
@@ -146,7 +156,8 @@ impl Buffer {
             self.check_not_fenced()?;
             let (epoch, change_count) = (self.get_epoch(), self.base_change_count.get());
             let lock_holder = self.get_locks().get_registration().map(|registration| registration.holder);
-            let request = Acquire { epoch, lock_holder, ..caller.create_request(self.get_reference(), level) };
+            let request =
+                Acquire { epoch, lock_holder, may_queue, ..caller.create_request(self.get_reference(), level) };
             match caller.wait_for_grant(request, is_awaited).await.inspect_err(|&error| self.observe_error(error))? {
                 _ if self.get_epoch() != epoch => return Ok(()),
                 None => {

@@ -28,13 +28,6 @@ impl File {
         self.buffer.shared.lease_end.lock().saturating_sub(self.buffer.get_time())
     }
 
-    /// Leaves the branch of the file's writers as a first lock of this handle would. Returns whether the handle then shows the
-    /// visible version.
-    pub async fn move_to_visible_version(&self) -> Result<bool, Error> {
-        self.buffer.update_attributes(&self.get_caller(), Some(Mover::FirstLock(self.id))).await?;
-        Ok(!self.buffer.lock_state().is_diverged())
-    }
-
     /// Moves this handle to the revived file or the kept conflict copy in which it continues, if there is one.
     pub async fn update_inode(&self) -> Result<(), Error> {
         self.buffer.check_location(&self.client).await
@@ -133,8 +126,10 @@ impl Buffer {
             state.observe_attributes(purged);
         } else if state.get_visible_token() == current.into() || !is_usable {
             state.observe_attributes(current);
+            // Without a lease, each read reaches `File::prepare_cached_read`.
+            let is_leased = is_usable && !state.handles.has_outdated_editor();
             *self.shared.lease_end.lock() =
-                self.get_time() + if is_usable { client.get_stored_attribute_lease(&current) } else { Duration::ZERO };
+                self.get_time() + if is_leased { client.get_stored_attribute_lease(&current) } else { Duration::ZERO };
         }
         Ok(())
     }

@@ -15,6 +15,7 @@ use tokio::sync::{Mutex, Notify};
 use super::acquisition::Caller;
 use super::location::Origin;
 use super::lock_table::LockGroup;
+use super::outdated_handles::FormerBase;
 use super::shared_file::SharedBuffer;
 use super::state::{AccessEvent, FileState, Level};
 use super::{InodeLock, OpenFiles, PageCache, WHOLE_FILE};
@@ -32,6 +33,8 @@ pub(super) struct Buffer {
     pub shared: Arc<SharedBuffer>,
     pub editor: FileEditor,
     pub origin: Origin,
+    /// Those to which an outdated handle can return.
+    pub former_bases: RefCell<Vec<FormerBase>>,
     /// Replaced only while it is [idle](LockGroup::is_idle).
     pub locks: RefCell<Rc<LockGroup>>,
     pub caches: RefCell<Vec<Weak<dyn PageCache>>>,
@@ -119,6 +122,7 @@ impl Buffer {
             editor,
             origin: Origin::new(client, &file),
             locks: RefCell::new(table.find_buffer(inode).map(|other| other.get_locks()).unwrap_or_default()),
+            former_bases: RefCell::default(),
             caches: RefCell::default(),
             watch_session: Cell::new(None),
             base_change_count: Cell::new(0),
@@ -243,6 +247,14 @@ impl Buffer {
 
     pub fn has_cache(&self) -> bool {
         self.caches.borrow().iter().any(|cache| cache.strong_count() > 0)
+    }
+
+    pub fn is_mappable(&self) -> bool {
+        self.lock_state().handles.has_mappable_handle()
+    }
+
+    pub fn may_have_stores(&self) -> bool {
+        self.list_caches().iter().any(|cache| cache.may_have_stores())
     }
 
     pub async fn lock_inodes(&self) -> Vec<Option<InodeLock>> {

@@ -41,6 +41,7 @@ impl File {
         if saved.is_err() {
             self.record_event(HandleEvent::Abandoned(last_number));
         }
+        self.buffer.prepare_restoration().await;
         released.and(saved)
     }
 
@@ -125,6 +126,7 @@ impl Buffer {
         state.handles.remove_handle(id);
         let has_writer = state.handles.count_writers() > 0;
         drop(state);
+        self.prune_former_bases();
         if !has_writer {
             self.start_discard();
         }

@@ -7,8 +7,8 @@ use futures_util::future::{Either, select};
 
 use super::acquisition::Caller;
 use super::buffer::{Activity, ActivityGuard};
-use super::state::{EditKind, HandleEvent, Linkage, keeps_set_id_bits};
-use super::{Barrier, EditVerdict, File, Level, WHOLE_FILE};
+use super::state::{EditKind, EditVerdict, HandleEvent, Linkage, keeps_set_id_bits};
+use super::{APPEND, Barrier, File, Level, WHOLE_FILE};
 use crate::{Capabilities, Capability, ChunkError, Credentials, Error};
 
 /// Other sites fetch data only once a version refers to it, so a large file is committed while it is written.
@@ -19,7 +19,7 @@ pub struct Edit<'a> {
     file: &'a File,
     caller: Caller,
     user: Credentials,
-    verdict: EditVerdict,
+    replaced: Range<u64>,
     activity: ActivityGuard,
 }
 
@@ -47,8 +47,9 @@ impl Edit<'_> {
 
     fn apply_change(&self, kind: EditKind, change: impl FnOnce() -> Result<(), ChunkError>) -> Result<(), Error> {
         self.caller.client.start_effect()?;
-        self.file.record_change(&self.user, kind, self.verdict == EditVerdict::KeepBase, change)?;
-        self.file.record_event(HandleEvent::Edited { has_lock: self.file.has_locks(), verdict: self.verdict });
+        let keeps_base = self.file.check_edit(&self.caller, &self.replaced) == EditVerdict::KeepBase;
+        self.file.record_change(&self.user, kind, keeps_base, change)?;
+        self.file.record_event(HandleEvent::Edited { has_lock: self.file.has_locks() });
         Ok(())
     }
 
@@ -66,25 +67,27 @@ impl Edit<'_> {
 
 impl File {
     /// Waits for `level`, for the data that the commit will need, and for buffer space. `replaced` is the range whose bytes the
-    /// edit removes: it ends at `u64::MAX` for a change of size, and is empty for an append.
+    /// edit removes: it ends at `u64::MAX` for a change of size, is [`APPEND`] for an append, and is empty at the new size for an
+    /// extension.
     pub async fn start_edit(&self, replaced: Range<u64>, level: Level) -> Result<Edit<'_>, Error> {
         if !self.is_writable() {
             return Err(Error::WrongAccessMode);
         }
         let (buffer, caller, user) = (&self.buffer, self.get_caller(), self.editing_user.borrow().clone());
         buffer.check_not_fenced()?;
-        if self.check_replacement(&replaced) == EditVerdict::Refuse {
-            return Err(Error::OutdatedHandle);
-        }
         let _activity = buffer.start_activity(Activity::EditStart);
         buffer.commit_sibling_edits(&caller.client).await?;
-        self.wait_for_space(&caller).await.inspect_err(|&error| self.record_reported_error(error))?;
+        self.wait_for_space(&caller, replaced.end != u64::MAX)
+            .await
+            .inspect_err(|&error| self.record_reported_error(error))?;
         let mut fetched_base = None;
         loop {
             let waiter = buffer.wait_for_level(&caller, level.max(Level::Write)).await?;
             let base = Some(buffer.base_change_count.get());
             if buffer.has_activity(|activity| activity == Activity::Pause) {
                 buffer.wait_until(|| !buffer.has_activity(|activity| activity == Activity::Pause)).await;
+            } else if let EditVerdict::RestoreVersion(version) = self.check_edit(&caller, &replaced) {
+                Box::pin(buffer.restore_version(&caller, version)).await?;
             } else if !buffer.editor.is_dirty()
                 && buffer.editor.may_lack_chunks()
                 && fetched_base != base
@@ -94,18 +97,20 @@ impl File {
                 Box::pin(self.fetch_kept_data(&caller, replaced.clone())).await?;
                 fetched_base = base;
             } else {
-                return match self.check_replacement(&replaced) {
-                    EditVerdict::Refuse => Err(Error::OutdatedHandle),
-                    verdict => {
-                        Ok(Edit { file: self, caller, user, verdict, activity: buffer.start_activity(Activity::Edit) })
-                    }
-                };
+                return Ok(Edit {
+                    file: self,
+                    caller,
+                    user,
+                    replaced,
+                    activity: buffer.start_activity(Activity::Edit),
+                });
             }
         }
     }
 
-    /// Bounds the memory of the edits, and the number of files in a transaction.
-    async fn wait_for_space(&self, caller: &Caller) -> Result<(), Error> {
+    /// Bounds the memory of the edits, and the number of files in a transaction. A truncation adds no bytes, and must be
+    /// able to free the space for which the uploads wait.
+    async fn wait_for_space(&self, caller: &Caller, adds_bytes: bool) -> Result<(), Error> {
         let (buffer, client) = (&self.buffer, &caller.client);
         if buffer.editor.needs_commit() {
             self.save_edits(caller, false).await?;
@@ -113,7 +118,7 @@ impl File {
         } else if !self.has_unsaved_edits() && client.is_transaction_full() {
             client.wait_for_barrier(Barrier::for_change(None).with_stores(false)).await?;
         }
-        client.wait_for_data(buffer.editor.wait_for_capacity()).await
+        if adds_bytes { client.wait_for_data(buffer.editor.wait_for_capacity()).await } else { Ok(()) }
     }
 
     /// A private file needs no version, but its edits must not accumulate in memory.
@@ -155,15 +160,6 @@ impl File {
     /// Whether an edit of these bytes waits for data of another site.
     pub fn has_edit_waiting_for_data(&self) -> bool {
         self.buffer.has_activity(|activity| activity == Activity::DataWait)
-    }
-
-    /// What overwriting the file through this handle would do to the version that it shows.
-    pub fn check_edit(&self) -> EditVerdict {
-        self.check_replacement(&WHOLE_FILE)
-    }
-
-    fn check_replacement(&self, replaced: &Range<u64>) -> EditVerdict {
-        self.buffer.lock_state().handles.check_edit(self.id, replaced, self.has_locks())
     }
 
     pub(super) fn record_change(
@@ -229,7 +225,7 @@ impl File {
         if data.is_empty() {
             return buffer.check_not_fenced();
         }
-        let keeps_base = buffer.lock_state().handles.record_write_back();
+        let keeps_base = buffer.lock_state().handles.has_outdated_mapping();
         self.record_change(&user, EditKind::WriteBack, keeps_base, || buffer.editor.stage_write(Some(offset), data))
     }
 
@@ -240,7 +236,7 @@ impl File {
 
     /// Writes at the end of the file. `data` stays contiguous, and overwrites no append of another client of the site.
     pub async fn append(&self, data: &[u8]) -> Result<(), Error> {
-        self.run_edit(0..0, |edit| edit.write_bytes(None, data).map(drop)).await
+        self.run_edit(APPEND, |edit| edit.write_bytes(None, data).map(drop)).await
     }
 
     /// It never removes bytes that another client saves after it has returned.
@@ -251,10 +247,10 @@ impl File {
     /// Raises the size to at least `size`. It never removes bytes.
     pub async fn extend_size(&self, size: u64) -> Result<(), Error> {
         // An edit without effect would still need the delegation and the data.
-        if size <= self.get_attributes().await?.size {
+        if size == 0 || size <= self.get_attributes().await?.size && !self.is_outdated() {
             return Ok(());
         }
-        self.run_edit(0..0, |edit| if size > self.get_size() { edit.set_size(size) } else { Ok(()) }).await
+        self.run_edit(size..size, |edit| if size > self.get_size() { edit.set_size(size) } else { Ok(()) }).await
     }
 
     /// Makes a range read as zeros and frees its space. The size does not change.
@@ -264,6 +260,7 @@ impl File {
 
     /// Truncates and writes in one step, so that no version holds one without the other.
     pub async fn replace_content(&self, data: &[u8]) -> Result<(), Error> {
+        self.client.wait_for_data(self.buffer.editor.wait_for_capacity()).await?;
         self.run_edit(WHOLE_FILE, |edit| edit.set_size(0).and_then(|()| edit.write_bytes(Some(0), data).map(drop)))
             .await
     }

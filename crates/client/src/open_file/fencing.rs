@@ -59,7 +59,7 @@ impl Buffer {
 
     /// Like [`Self::fence_handles`], but the content becomes a conflict copy. No commit may be running.
     pub fn fence_and_save_copy(self: &Rc<Self>) {
-        let Some(batch) = self.lock_state().start_commit() else { return };
+        let Some(batch) = self.start_commit() else { return };
         let (buffer, registration) = (self.clone(), self.get_locks().get_registration());
         self.is_committing.set(true);
         self.fence_handles(Error::Fenced);

@@ -20,6 +20,8 @@ pub struct File {
     pub(super) editing_user: RefCell<Credentials>,
     pub(super) is_delegated_elsewhere: bool,
     pub(super) is_released: Cell<bool>,
+    /// Set if a call that [may precede a read](Self::prepare_cached_read) has held the inode lock.
+    pub(super) has_blocked_page_drop: Cell<bool>,
     cache: RefCell<Option<Rc<dyn PageCache>>>,
     thread: Cell<ThreadId>,
 }
@@ -38,6 +40,7 @@ impl File {
             editing_user: RefCell::new(client.credentials.clone()),
             is_delegated_elsewhere: false,
             is_released: Cell::new(false),
+            has_blocked_page_drop: Cell::new(false),
             cache: RefCell::default(),
             thread: Cell::new(client.thread),
         }
@@ -68,6 +71,10 @@ impl File {
     /// Makes the calls that start from now on those of `thread`, for a handle that several threads share.
     pub fn set_thread(&self, thread: ThreadId) {
         self.thread.set(thread);
+    }
+
+    pub(super) fn get_thread(&self) -> ThreadId {
+        self.thread.get()
     }
 
     /// Call before the first suspension, during which another thread can call [`Self::set_thread`].

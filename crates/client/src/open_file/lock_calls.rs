@@ -11,16 +11,19 @@ use pandofs_protocol::limits::MAX_LOCKS_PER_HOLDER;
 use pandofs_protocol::timing::LOCK_RENEWAL_INTERVAL;
 use pandofs_protocol::{Call, FileReference, LockHolder, LockOutcome, LockRegistration, SetLocks};
 
-use super::Barrier;
+use super::acquisition::Caller;
 use super::buffer::{Activity, Buffer};
 use super::lock_set::LockSet;
 use super::lock_table::LockGroup;
+use super::{Barrier, Level};
 use crate::connection::PendingCall;
 use crate::error::expect_reply;
-use crate::{Client, Error, FileLock, Inode, NamespaceError};
+use crate::{AccessMask, Client, Error, FileLock, Inode, NamespaceError};
 
 /// A change continues through an outage of this length.
 const CHANGE_TIMEOUT: Duration = Duration::from_secs(600);
+/// A delegation costs two log writes, which this many calls amortize if it is recalled at once.
+const MAX_UNCONTENDED_CALL_COUNT: u32 = 16;
 
 /// The asynchronous methods run under [`LockGroup::change_lock`].
 impl Buffer {
@@ -97,7 +100,10 @@ impl Buffer {
         change: impl Fn(&mut LockSet),
     ) -> Result<bool, Error> {
         let group = self.get_locks();
-        let is_local = self.wait_for_lock_authority(&group, is_release).await?;
+        let is_local = match is_release {
+            true => self.repeat_through_outage(async || self.wait_for_lock_authority(&group, true).await).await?,
+            false => self.wait_for_lock_authority(&group, false).await?,
+        };
         if !is_release {
             self.check_not_fenced()?;
         }
@@ -110,7 +116,10 @@ impl Buffer {
         let is_local = is_local && !(locks.0.is_empty() && group.get_registration().is_some());
         group.has_local_changes.set(is_local);
         if !is_local && locks != group.get_held_locks() {
-            match self.send_locks(client, locks.0.clone()).await? {
+            let outcome = self.send_locks(client, locks.0.clone()).await?;
+            let is_granted = matches!(outcome, LockOutcome::Granted { .. });
+            group.granted_call_count.update(|count| if is_granted { count + 1 } else { 0 });
+            match outcome {
                 LockOutcome::Conflict(lock) if lock.is_delegation() => return Ok(false),
                 LockOutcome::Conflict(_) => return Err(Error::Locked),
                 LockOutcome::Granted { .. } if group.get_registration().is_none() => return Ok(true),
@@ -121,10 +130,24 @@ impl Buffer {
         Ok(true)
     }
 
-    /// Returns whether this client may change the locks by itself, at its last poll.
+    /// Takes a free delegation after many uncontended changes, each of which has cost a log write.
+    pub async fn regain_lock_authority(self: &Rc<Self>, caller: &Caller) {
+        let group = self.get_locks();
+        let is_permitted = self.is_mappable() && caller.mask == AccessMask::READ_WRITE && self.get_epoch().is_none();
+        if is_permitted && group.granted_call_count.get() >= MAX_UNCONTENDED_CALL_COUNT {
+            group.granted_call_count.set(0);
+            let acquisition = self.start_acquisition_task(caller, Level::Map, false);
+            // Without the delegation, the leader grants the lock.
+            let _ = self.client.get_runtime().run_with_timeout(self.client.get_timeouts().stall, acquisition).await;
+        }
+    }
+
+    /// Returns whether this client may change the locks by itself, at its last poll. A release needs a confirmed delegation
+    /// too: after an eviction, the edits that were made under its locks must be fenced.
     pub async fn wait_for_lock_authority(&self, group: &LockGroup, is_release: bool) -> Result<bool, Error> {
         // A client without a cache relies on no clock.
         let mut trusts_clock = self.client.shared.connection.cache.get().is_some();
+        let mut may_skip_confirmation = false;
         loop {
             let holder = group.list_buffers().into_iter().find(|buffer| buffer.lock_state().access.may_grant_locks());
             let Some(holder) = holder else { return Ok(false) };
@@ -134,13 +157,21 @@ impl Buffer {
             };
             if is_busy() {
                 holder.wait_until(|| !is_busy()).await;
-            } else if is_release || trusts_clock && holder.lock_state().access.is_confirmed(self.get_time()) {
+            } else if trusts_clock && holder.lock_state().access.is_confirmed(self.get_time())
+                || is_release && may_skip_confirmation
+            {
                 holder.has_used_lock_authority.set(true);
                 return Ok(true);
             } else if let Some(epoch) = holder.get_epoch().filter(|_| holder.check_not_fenced().is_err()) {
                 Box::pin(holder.return_delegation(epoch)).await?;
             } else {
-                holder.start_confirmation().await?;
+                match holder.start_confirmation().await {
+                    // A user who has lost the write permission must still release locks.
+                    Err(error) if is_release && !error.is_outage() && holder.check_not_fenced().is_ok() => {
+                        may_skip_confirmation = true
+                    }
+                    result => result?,
+                }
                 trusts_clock = true;
             }
         }

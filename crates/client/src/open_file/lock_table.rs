@@ -22,6 +22,8 @@ pub(super) struct LockGroup {
     handle_locks: RefCell<BTreeMap<HandleId, LockSet>>,
     /// Whether `held` has changed under a delegation, and so can differ from the set that the leader stores.
     pub has_local_changes: Cell<bool>,
+    /// The changes that the leader has granted since the last conflict or request for the delegation.
+    pub granted_call_count: Cell<u32>,
     /// Set while the leader stores locks of this client.
     registration: Cell<Option<LockRegistration>>,
     /// The files to which the buffers have moved during `registration`, oldest first.

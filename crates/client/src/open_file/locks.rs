@@ -177,7 +177,9 @@ impl File {
         if !self.find_lock_group().await?.get_held_locks().has_owner(owner) {
             return Ok(());
         }
-        self.start_unlock(move |_| vec![(owner, range)]).await
+        self.start_unlock(move |_| vec![(owner, range)]).await?;
+        self.buffer.prepare_restoration().await;
+        Ok(())
     }
 
     /// Releases all locks of `owner`, whichever handle took them, as closing any descriptor of a file does.
@@ -281,6 +283,7 @@ impl Buffer {
             self.commit_or_fence(&caller.client).await?;
         }
         self.check_not_fenced()?;
+        self.regain_lock_authority(caller).await;
         if !self.change_locks(&caller.client, false, |locks| locks.insert_lock(lock)).await? {
             return Ok(false);
         }

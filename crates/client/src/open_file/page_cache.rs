@@ -27,6 +27,9 @@ pub trait PageCache {
     /// that waits for the client, such as a truncation, blocks the write-backs.
     fn collect_stores(&self) -> LocalBoxFuture<'_, ()>;
 
+    /// Whether the cache has pages that can have become dirty without a call.
+    fn may_have_stores(&self) -> bool;
+
     /// The file has just moved to another version, after [`Self::drop_pages`]. No read of that version has been served.
     fn record_replacement(&self, old_size: u64, new_size: u64);
 

@@ -7,9 +7,8 @@ use bytes::Bytes;
 use futures_util::future::{Either, select};
 
 use super::buffer::Activity;
-use super::state::HandleEvent;
 use super::{File, Level};
-use crate::{Client, Error, Snapshot};
+use crate::{Client, Error, Snapshot, ThreadId};
 
 impl File {
     /// See [`SharedFile`](super::SharedFile). If `fills_pages` is set, it stands for [`Self::read_pages`].
@@ -20,8 +19,9 @@ impl File {
     /// Reads `length` bytes, or fewer at the end of the file. They are from the version that the last open or the last call for
     /// the attributes has found, or from a later one.
     pub async fn read_at(&self, offset: u64, length: usize) -> Result<Bytes, Error> {
+        let thread = self.get_thread();
         self.prepare_read().await?;
-        self.record_read()?;
+        self.record_read(thread)?;
         Ok(self.buffer.editor.read_range(offset, length).await?)
     }
 
@@ -32,7 +32,7 @@ impl File {
             let level = self.get_page_level();
             let _guards = (buffer.start_activity(Activity::Fill(level)), buffer.wait_for_level(&caller, level).await?);
             let generation = self.get_generation();
-            self.record_read()?;
+            self.record_read(caller.client.thread)?;
             // The chunks that an abandoned read has requested still reach the chunk cache.
             let (read, change) = (
                 pin!(buffer.editor.read_range(offset, length)),
@@ -55,7 +55,7 @@ impl File {
     /// The bytes that `range` has now, whatever happens to the file later.
     pub fn take_snapshot(&self, range: &Range<u64>) -> Result<Snapshot, Error> {
         self.buffer.check_not_fenced()?;
-        self.record_read().map(|()| self.buffer.editor.take_snapshot(range))
+        self.record_read(self.get_thread()).map(|()| self.buffer.editor.take_snapshot(range))
     }
 
     /// `SEEK_HOLE` if `is_hole` is set, or else `SEEK_DATA`. Returns the size if there is no such offset before it.
@@ -71,13 +71,11 @@ impl File {
         self.buffer.wait_for_resumption(&self.client, Level::None).await
     }
 
-    fn record_read(&self) -> Result<(), Error> {
+    fn record_read(&self, thread: ThreadId) -> Result<(), Error> {
         if !self.is_readable() {
             return Err(Error::WrongAccessMode);
         }
-        if self.has_locks() {
-            self.record_event(HandleEvent::ReadUnderLock);
-        }
+        self.record_content_use(thread);
         Ok(())
     }
 }

@@ -21,6 +21,8 @@ pub struct ClientTimeouts {
     pub first_write: Duration,
     /// The same if another process asks for the commit.
     pub first_write_of_other_process: Duration,
+    /// A call waits this long for the dropping of pages that only spares an outdated handle an error or a conflict copy.
+    pub page_drop: Duration,
     /// The pause before a failed call is repeated in the background.
     pub retry_delay: Duration,
 }
@@ -36,6 +38,7 @@ impl Default for ClientTimeouts {
             watch_delay: Duration::from_millis(10),
             first_write: Duration::from_millis(500),
             first_write_of_other_process: Duration::from_millis(20),
+            page_drop: Duration::from_secs(1),
             retry_delay: Duration::from_millis(300),
         }
     }
@@ -53,6 +56,7 @@ impl ClientTimeouts {
             watch_delay: scale(self.watch_delay),
             first_write: scale(self.first_write),
             first_write_of_other_process: scale(self.first_write_of_other_process),
+            page_drop: scale(self.page_drop),
             retry_delay: scale(self.retry_delay),
         }
     }

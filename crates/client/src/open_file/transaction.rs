@@ -52,7 +52,7 @@ impl Client {
         let uploading = RefCell::new(buffers.to_vec());
         let start_flush = |buffer| {
             let (buffer, uploading): (&Rc<Buffer>, _) = (buffer, &uploading);
-            let batch = buffer.lock_state().start_commit();
+            let batch = buffer.start_commit();
             let flush = batch.map(|batch| (batch, buffer.editor.flush()));
             async move {
                 let result = match flush {
@@ -295,6 +295,10 @@ impl Buffer {
             ctime: TimeUpdate::At(batch.ctime),
             is_mtime_explicit: batch.is_mtime_explicit,
         })
+    }
+
+    pub fn start_commit(&self) -> Option<EditBatch> {
+        self.lock_state().start_commit(self.shared.counter.allocate_number())
     }
 
     pub fn record_failure(&self, error: Error) {

@@ -12,8 +12,19 @@ use pandofs_runtime::probe;
 
 use super::acquisition::Caller;
 use super::buffer::{Activity, Buffer};
-use super::state::{AccessEvent, Linkage, Mover};
-use crate::{Attributes, Error};
+use super::state::{AccessEvent, Linkage, MovedVersion, Mover};
+use crate::{Attributes, Error, VersionId};
+
+/// How a new base relates to the old one.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum BaseChange {
+    /// No writer leaves its branch.
+    Successor,
+    /// It is the version of another site.
+    Move,
+    /// It is the tip of the branch of this former version.
+    Restoration(VersionId),
+}
 
 impl Buffer {
     /// Like [`Self::fetch_version`], but the future may be dropped.
@@ -79,8 +90,8 @@ impl Buffer {
         }
         self.follow_inode(visible.attributes);
         // The pages can have had stores, which are edits now.
-        if let Some((target, is_move)) = self.select_version(visible, &grant.tip, mover) {
-            self.replace_base(target, is_move)?;
+        if let Some((target, change)) = self.select_version(visible, &grant.tip, mover) {
+            self.replace_base(target, change)?;
         }
         self.lock_state().observe_visible_version(visible.attributes);
         *self.shared.lease_end.lock() = Duration::ZERO;
@@ -88,29 +99,28 @@ impl Buffer {
         Ok(true)
     }
 
-    /// The version that must replace the base, if any, and whether it is on another branch.
+    /// The version that must replace the base, if any.
     fn select_version<'a>(
         &self,
         visible: &'a OpenFile,
         tip: &'a BranchTip,
         mover: Option<Mover>,
-    ) -> Option<(&'a OpenFile, bool)> {
+    ) -> Option<(&'a OpenFile, BaseChange)> {
         let state = self.lock_state();
         let may_move = !state.is_dirty() && mover.is_some_and(|mover| state.handles.permit_move(mover));
         let selection = match tip {
             _ if state.is_pinned() || state.is_dirty() && state.get_linkage() == Linkage::Private => None,
-            BranchTip::Visible => Some((visible, false)),
-            _ if !state.has_writers() => Some((visible, false)),
-            BranchTip::Concurrent(file) => Some((&**file, false)),
-            BranchTip::Base { is_overwritten } => {
-                (*is_overwritten && may_move && visible.attributes.link_count > 0).then_some((visible, true))
-            }
+            BranchTip::Visible => Some((visible, BaseChange::Successor)),
+            _ if !state.has_writers() => Some((visible, BaseChange::Successor)),
+            BranchTip::Concurrent(file) => Some((&**file, BaseChange::Successor)),
+            BranchTip::Base { is_overwritten } => (*is_overwritten && may_move && visible.attributes.link_count > 0)
+                .then_some((visible, BaseChange::Move)),
         };
         selection.filter(|(file, _)| file.content.version != state.get_base_version())
     }
 
     /// The buffer must have no pages and no running commit.
-    fn replace_base(self: &Rc<Self>, target: &OpenFile, is_move: bool) -> Result<(), Error> {
+    pub fn replace_base(self: &Rc<Self>, target: &OpenFile, change: BaseChange) -> Result<(), Error> {
         let decoded = Manifest::decode(target.content.manifest.clone()).map_err(Error::from);
         let (manifest, old_size) = (decoded.inspect_err(|&error| self.fence_handles(error))?, self.editor.get_size());
         if self.is_savable() {
@@ -122,15 +132,23 @@ impl Buffer {
             self.check_not_fenced()?;
             probe!("client.appends_moved_after_eviction");
         }
+        if change != BaseChange::Successor {
+            self.record_former_base(target);
+        }
         let mut state = self.lock_state();
+        let source = MovedVersion { version: state.get_base_version(), size: old_size };
         self.editor.rebase(manifest);
         self.trust_local_chunks(&target.content);
         state.replace_base(Attributes { version: Some(target.content.version), ..target.attributes });
         state.access.handle_event(AccessEvent::DelegationDoubted, self.get_time());
-        if is_move {
-            state.handles.record_move(target.attributes.size);
+        let moved = MovedVersion { version: target.content.version, size: target.attributes.size };
+        match change {
+            BaseChange::Successor => {}
+            BaseChange::Move => state.handles.record_move(source, moved, None),
+            BaseChange::Restoration(version) => state.handles.record_move(source, moved, Some(version)),
         }
         drop(state);
+        self.prune_former_bases();
         self.record_base_change();
         self.list_caches().iter().for_each(|cache| cache.record_replacement(old_size, self.editor.get_size()));
         self.expire_attributes();

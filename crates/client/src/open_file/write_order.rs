@@ -164,6 +164,9 @@ impl Client {
             _ => None,
         };
         let has_edits = barrier.get_target().is_none_or(|target| target.is_savable());
+        if barrier.collects_stores && has_edits && matches!(barrier.goal, Goal::Change(Some(_)) | Goal::Save(_)) {
+            self.wait_cancellably(self.wait_for_blocked_stores()).await?;
+        }
         let mut pauses =
             if barrier.collects_stores && has_edits { Some(self.collect_all_stores().await) } else { None };
         let (last_number, start_time) = (table.counter.allocate_number(), runtime.get_monotonic_time());
@@ -249,16 +252,32 @@ impl Client {
                 == MAX_GROUP_COMMIT_COUNT
     }
 
+    /// The buffers whose pages can become dirty.
+    fn list_mapped_buffers(&self) -> Vec<Rc<Buffer>> {
+        let table = &self.shared.open_files;
+        let mut mapped = table.list_members(&table.mappable_ids, Buffer::is_mappable);
+        mapped.retain(|buffer| buffer.get_level() == Level::Map);
+        mapped
+    }
+
+    /// A truncation that waits for data blocks the write-backs of its file, and this user can have made those stores.
+    async fn wait_for_blocked_stores(&self) {
+        for buffer in self.list_mapped_buffers() {
+            let is_user = buffer.lock_state().handles.iter_uids().any(|uid| uid == self.credentials.uid);
+            if is_user && buffer.has_activity(|activity| activity == Activity::DataWait) && buffer.may_have_stores() {
+                let is_edit = |activity| matches!(activity, Activity::EditStart | Activity::Edit);
+                buffer.wait_until(|| !buffer.has_activity(is_edit)).await;
+            }
+        }
+    }
+
     /// A write to a file without mappings could follow a store that this call misses. So those wait until the result is dropped.
     async fn collect_all_stores(&self) -> Vec<ActivityGuard> {
-        let table = &self.shared.open_files;
-        let is_mappable = |buffer: &Buffer| buffer.lock_state().handles.has_mappable_handle();
-        let mut mapped = table.list_members(&table.mappable_ids, is_mappable);
-        mapped.retain(|buffer| buffer.get_level() == Level::Map);
+        let mapped = self.list_mapped_buffers();
         if mapped.is_empty() {
             return Vec::new();
         }
-        let others = self.list_dirty_files().into_iter().filter(|file| !is_mappable(&file.buffer));
+        let others = self.list_dirty_files().into_iter().filter(|file| !file.buffer.is_mappable());
         let pauses = others.map(|file| file.buffer.start_activity(Activity::Pause)).collect();
         self.run_detached(async move { join_all(mapped.iter().map(|buffer| buffer.collect_stores())).await }).await;
         pauses

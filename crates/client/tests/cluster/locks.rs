@@ -17,6 +17,7 @@ use pandofs_server::get_node_status;
 use pandofs_transport::{NodeId, ShardRouter};
 
 use crate::fixture::{AUSTIN, Fixture, MUNICH, open_path, read_whole_file, run_test};
+use crate::mapped_page::MappedFile;
 
 const OWNER: LockOwner = LockOwner::Fcntl(1);
 const EXCLUSIVE: FileLock = FileLock { owner: OWNER, range: LockRange::WHOLE_FILE, is_exclusive: true, pid: 7 };
@@ -387,6 +388,24 @@ fn a_delegation_saves_log_writes_and_changes_no_result() {
         drop(file);
         fixture.sleep(Duration::from_millis(50)).await;
         fixture.open_claimed_file(&fixture.create_client(AUSTIN)).await.try_lock(EXCLUSIVE).await.unwrap();
+    });
+}
+
+#[test]
+fn a_client_that_only_locks_a_file_regains_its_delegation() {
+    run_test(7, async |fixture| {
+        let [other] = fixture.open_from_clients().await;
+        let client = fixture.create_client(AUSTIN);
+        client.enable_cache(LeasePolicy::WhenBusy, Box::new(|_| None));
+        let mapping = MappedFile::open(&client, "f", OpenOptions::READ_WRITE).await;
+        for _ in 0..2 {
+            cycle_lock(&other, 1).await;
+            let count = fixture.count_mutations().await;
+            cycle_lock(&mapping.file, 200).await;
+            assert!(fixture.count_mutations().await - count < 20);
+        }
+        mapping.file.try_lock(EXCLUSIVE).await.unwrap();
+        assert_eq!(other.try_lock(EXCLUSIVE).await, Err(Error::Locked));
     });
 }
 

@@ -22,6 +22,7 @@ mod mapped_page;
 mod namespace;
 mod open_files;
 mod outages;
+mod outdated_handles;
 mod paused_nodes;
 mod purged_files;
 mod rebases;

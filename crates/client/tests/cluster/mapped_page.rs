@@ -79,6 +79,10 @@ impl PageCache for Page {
         })
     }
 
+    fn may_have_stores(&self) -> bool {
+        self.is_dirty.get()
+    }
+
     fn record_replacement(&self, _: u64, _: u64) {
         assert_eq!(*self.bytes.borrow(), None, "a page has outlasted its version");
     }

@@ -6,7 +6,7 @@ use pandofs_client::{Inode, OpenOptions};
 use crate::fixture::{AUSTIN, MUNICH, generate_content, open_path, read_whole_file, rename_path, run_test};
 use crate::revival::{LOCK, append_and_sync};
 
-fn sort_contents(files: Vec<(String, Bytes)>) -> Vec<Bytes> {
+pub fn sort_contents(files: Vec<(String, Bytes)>) -> Vec<Bytes> {
     let mut contents: Vec<_> = files.into_iter().map(|(_, content)| content).collect();
     contents.sort();
     contents

@@ -4,7 +4,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use pandofs_client::ThreadId;
-use pandofs_client::open_file::{Edit, File, Level};
+use pandofs_client::open_file::{APPEND, Edit, File, Level};
 
 use super::Node;
 use super::write_backs::StaleRange;
@@ -83,7 +83,8 @@ impl Node {
 
     pub async fn write_data(&self, file: &File, thread: u32, request: WriteRequest<'_>) -> Result<(), Error> {
         let (mut running, length) = (self.register_edit(thread, request.data.len() as u64), request.data.len() as u64);
-        let replaced = if request.is_append { 0..0 } else { request.offset..request.offset.saturating_add(length) };
+        file.set_thread(ThreadId(thread));
+        let replaced = if request.is_append { APPEND } else { request.offset..request.offset.saturating_add(length) };
         let get_range = || {
             let offset = if request.is_append { file.get_size() } else { request.offset };
             offset..offset.saturating_add(length)
@@ -158,6 +159,7 @@ impl Node {
         mode: Allocation,
     ) -> Result<(), Error> {
         let mut running = self.register_edit(thread, 0);
+        file.set_thread(ThreadId(thread));
         if mode.zeroes_range {
             let mut edit = self.start_edit(file, range.clone(), Level::Write).await?;
             self.drop_range(range.clone()).await;
@@ -165,7 +167,7 @@ impl Node {
             edit.finish().await?;
         }
         if !mode.keeps_size {
-            let mut edit = self.start_edit(file, 0..0, Level::Write).await?;
+            let mut edit = self.start_edit(file, range.end..range.end, Level::Write).await?;
             if range.end > file.get_size() {
                 edit.set_size(range.end)?;
                 running.is_growth = true;

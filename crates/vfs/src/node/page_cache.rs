@@ -68,6 +68,10 @@ impl PageCache for Node {
         Box::pin(self.collect_mapped_stores())
     }
 
+    fn may_have_stores(&self) -> bool {
+        Self::may_have_stores(self)
+    }
+
     fn record_replacement(&self, old_size: u64, new_size: u64) {
         self.failed_fill.take();
         self.expire_attributes();

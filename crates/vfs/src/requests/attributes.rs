@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use pandofs_client::{AttributeChanges, Attributes, Inode, OpenOptions};
+use pandofs_client::{AttributeChanges, Attributes, Inode, OpenOptions, ThreadId};
 
 use crate::state::size::SizeEvent;
 use crate::{Caller, Error, Handle, HandleId, NodeId, OpenFlags, Vfs};
@@ -23,6 +23,9 @@ impl Vfs {
         let is_creation = |other: &Handle| other.opener.get() == Some(thread) && other.awaits_permission_check.take();
         if handle.is_none() && node.find_handle(is_creation).is_some() {
             return Ok(Some(file.get_known_attributes()));
+        }
+        if let Some(reader) = handle.and_then(|id| self.get_handle(id).ok()) {
+            reader.file.prepare_cached_read(ThreadId(thread)).await;
         }
         let _read = handle.filter(|id| !id.is_direct()).map(|_| node.start_cached_read(thread));
         node.prepare_attribute_reply(file).await.map(Some)

@@ -1,6 +1,7 @@
 //! Requests that read and write the bytes of a file.
 
 use bytes::Bytes;
+use pandofs_client::ThreadId;
 
 use crate::state::pages::Activity;
 use crate::{Allocation, Caller, Error, HandleId, Vfs, WriteRequest};
@@ -18,6 +19,7 @@ impl Vfs {
         fills_pages: bool,
     ) -> Result<Bytes, Error> {
         let handle = self.use_handle(id)?;
+        handle.file.set_thread(ThreadId(thread));
         if fills_pages {
             return handle.node.fill_pages(&handle.file, thread, offset, length as usize).await;
         }

@@ -75,7 +75,7 @@ impl EditBatch {
     pub fn append_batch(mut self, later: Self) -> Self {
         self.add_writer(&later.writer);
         Self {
-            first_number: self.first_number,
+            first_number: self.first_number.min(later.first_number),
             shows_times: self.shows_times || later.shows_times,
             has_stores: self.has_stores || later.has_stores,
             atime: later.atime.or(self.atime),

@@ -1,23 +1,26 @@
 //! The handles of a buffer, and what each knows of its content.
 //!
-//! All handles move together to the version of another site. The rule is that a save supersedes only a version that its
-//! handle was opened on, or has read under a lock.
+//! All handles move together to the version of another site, which makes the writable ones *outdated*. Two rules apply:
+//!
+//! - A save supersedes only a version that its handle was opened on, or has read under a lock.
+//! - An edit applies to the version to which its offsets refer. That is the handle's *former* version, until it uses the new one.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
 
-use crate::AccessMask;
+use super::APPEND;
+use crate::{AccessMask, VersionId};
 
 pub(crate) type HandleId = u64;
 
 /// What an edit through a handle does to the version that the file shows.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum EditVerdict {
+pub(crate) enum EditVerdict {
     Supersede,
     /// That version stays, as a conflict copy.
     KeepBase,
-    /// The edit fails with [`Error::OutdatedHandle`](crate::Error::OutdatedHandle).
-    Refuse,
+    /// The buffer must first move back to this version.
+    RestoreVersion(VersionId),
 }
 
 /// The call for which a buffer leaves its branch for the visible version.
@@ -31,13 +34,28 @@ pub(crate) enum Mover {
 pub(crate) enum HandleEvent {
     DeclaredMappable,
     DeclaredAppendOnly,
+    /// The application has got bytes, or has used the size in a call on the handle.
+    Used,
     ReadUnderLock,
     Edited {
         has_lock: bool,
-        verdict: EditVerdict,
     },
     /// A `close` has not saved the edits up to this number.
     Abandoned(u64),
+}
+
+/// A version that a buffer leaves or moves to.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct MovedVersion {
+    pub version: VersionId,
+    pub size: u64,
+}
+
+/// The version that a handle showed at its last use.
+#[derive(Clone, Copy, Debug)]
+struct FormerView {
+    base: MovedVersion,
+    unread_size: Option<u64>,
 }
 
 #[derive(Debug)]
@@ -50,12 +68,18 @@ struct Handle {
     is_last_edit_unlocked: bool,
     /// Set if the handle is *outdated*: the size of the version that it has not read.
     unread_size: Option<u64>,
+    /// Set from a move until the next use.
+    former: Option<FormerView>,
     abandoned_number: Option<u64>,
 }
 
 impl Handle {
     fn is_writable(&self) -> bool {
         self.access.0 & AccessMask::WRITE.0 != 0
+    }
+
+    fn is_outdated(&self) -> bool {
+        self.unread_size.is_some() || self.former.is_some()
     }
 }
 
@@ -64,6 +88,8 @@ pub(crate) struct Handles {
     handles: BTreeMap<HandleId, Handle>,
     /// The mappable handles at the last move. A page fault looks like a read, so their stores always keep that version.
     outdated_mappings: Vec<HandleId>,
+    /// The target of the last move.
+    moved_to: Option<VersionId>,
 }
 
 impl Handles {
@@ -75,6 +101,7 @@ impl Handles {
             is_append_only: false,
             is_last_edit_unlocked: false,
             unread_size: None,
+            former: None,
             abandoned_number: None,
         };
         self.handles.insert(id, handle);
@@ -90,28 +117,50 @@ impl Handles {
         match event {
             HandleEvent::DeclaredMappable => handle.is_mappable = true,
             HandleEvent::DeclaredAppendOnly => handle.is_append_only = true,
-            HandleEvent::ReadUnderLock => handle.unread_size = None,
-            HandleEvent::Edited { has_lock, verdict } => {
-                (handle.is_last_edit_unlocked, handle.abandoned_number) = (!has_lock, None);
-                handle.unread_size.take_if(|_| verdict == EditVerdict::KeepBase);
+            HandleEvent::Used => handle.former = None,
+            HandleEvent::ReadUnderLock => (handle.unread_size, handle.former) = (None, None),
+            HandleEvent::Edited { has_lock } => {
+                (handle.is_last_edit_unlocked, handle.abandoned_number, handle.former) = (!has_lock, None, None)
             }
             HandleEvent::Abandoned(number) => handle.abandoned_number = handle.abandoned_number.max(Some(number)),
         }
     }
 
-    /// The buffer has moved to a version of `size` bytes on another branch.
-    pub fn record_move(&mut self, size: u64) {
-        self.handles
-            .values_mut()
-            .filter(|handle| handle.is_writable())
-            .for_each(|handle| handle.unread_size = Some(size));
-        self.outdated_mappings =
-            self.handles.iter().filter(|(_, handle)| handle.is_mappable).map(|(id, _)| *id).collect();
+    /// The buffer has left `source` for `target`, which is on another branch. If that is the branch of the former version
+    /// `restored`, the handles with that version regain their former state.
+    pub fn record_move(&mut self, source: MovedVersion, target: MovedVersion, restored: Option<VersionId>) {
+        for handle in self.handles.values_mut().filter(|handle| handle.is_writable()) {
+            let view = handle.former.unwrap_or(FormerView { base: source, unread_size: handle.unread_size });
+            (handle.unread_size, handle.former) = match Some(view.base.version) == restored {
+                true => (view.unread_size, None),
+                false => (Some(target.size), Some(view).filter(|_| !handle.is_append_only)),
+            };
+        }
+        let mappings = self.handles.iter().filter(|(_, handle)| handle.is_mappable && handle.unread_size.is_some());
+        (self.outdated_mappings, self.moved_to) = (mappings.map(|(id, _)| *id).collect(), Some(target.version));
     }
 
-    /// Returns whether the write-back must keep the base.
-    pub fn record_write_back(&mut self) -> bool {
-        !std::mem::take(&mut self.outdated_mappings).is_empty()
+    /// A commit has left its base as a concurrent version, which has the bytes that the outdated handles have not read.
+    pub fn record_kept_base(&mut self) {
+        self.handles.values_mut().for_each(|handle| handle.unread_size = None);
+        self.outdated_mappings.clear();
+    }
+
+    /// Whether a write-back must keep the base.
+    pub fn has_outdated_mapping(&self) -> bool {
+        !self.outdated_mappings.is_empty()
+    }
+
+    pub fn iter_former_versions(&self) -> impl Iterator<Item = VersionId> {
+        self.handles.values().filter_map(|handle| Some(handle.former?.base.version))
+    }
+
+    /// Whether the buffer may move back to a former version. A writer that has used the present branch relies on this
+    /// site's edits of it, which exist unless `unedited_base` is the target of the last move.
+    pub fn permit_restoration(&self, unedited_base: Option<VersionId>) -> bool {
+        let may_rely_on_edits =
+            |handle: &Handle| handle.is_writable() && !handle.is_append_only && handle.former.is_none();
+        !self.has_executor() && (unedited_base == self.moved_to || !self.handles.values().any(may_rely_on_edits))
     }
 
     pub fn permit_move(&self, mover: Mover) -> bool {
@@ -123,24 +172,31 @@ impl Handles {
         })
     }
 
-    /// `replaced` is empty for an append, which removes no byte and relies on no offset.
-    pub fn check_edit(&self, id: HandleId, replaced: &Range<u64>, has_lock: bool) -> EditVerdict {
-        match self.handles.get(&id).and_then(|handle| Some((handle.unread_size?, handle.is_append_only))) {
-            Some(_) if replaced.is_empty() => EditVerdict::Supersede,
-            Some((_, false)) if !has_lock => EditVerdict::Refuse,
-            Some((unread_size, _)) if replaced.start < unread_size => EditVerdict::KeepBase,
-            _ => EditVerdict::Supersede,
+    /// See [`File::start_edit`](crate::File::start_edit) for `replaced`. `size` is that of the file.
+    pub fn check_edit(&self, id: HandleId, replaced: &Range<u64>, size: u64, has_lock: bool) -> EditVerdict {
+        let Some(handle) = self.handles.get(&id).filter(|_| *replaced != APPEND) else { return EditVerdict::Supersede };
+        // `fstat` names no handle, so only the offset shows that the application knows the new size.
+        let knows_size = |former: &FormerView| size > 0 && replaced.start == size && size != former.base.size;
+        match (handle.former.filter(|former| !has_lock && !knows_size(former)), handle.unread_size) {
+            (Some(former), _) => EditVerdict::RestoreVersion(former.base.version),
+            (None, Some(unread_size)) if replaced.start < unread_size.min(replaced.end) => EditVerdict::KeepBase,
+            (None, _) => EditVerdict::Supersede,
         }
     }
 
     pub fn is_outdated(&self, id: HandleId) -> bool {
-        self.handles.get(&id).is_some_and(|handle| handle.unread_size.is_some())
+        self.handles.get(&id).is_some_and(Handle::is_outdated)
+    }
+
+    /// Whether a read through some handle can change the verdict on its edits.
+    pub fn has_outdated_editor(&self) -> bool {
+        self.handles.values().any(|handle| handle.is_outdated() && !handle.is_append_only)
     }
 
     /// Whether a further edit without a lock would change nothing here.
     pub fn is_plain_writer(&self, id: HandleId) -> bool {
         self.handles.get(&id).is_some_and(|handle| {
-            handle.is_last_edit_unlocked && handle.unread_size.is_none() && handle.abandoned_number.is_none()
+            handle.is_last_edit_unlocked && !handle.is_outdated() && handle.abandoned_number.is_none()
         })
     }
 
@@ -181,6 +237,8 @@ impl Handles {
 
 #[cfg(test)]
 mod tests {
+    use pandofs_transport::SiteId;
+
     use super::*;
 
     fn create_writers() -> Handles {
@@ -189,23 +247,47 @@ mod tests {
         handles
     }
 
+    fn create_version(time: u64, size: u64) -> MovedVersion {
+        MovedVersion { version: VersionId { time, origin: SiteId(0), sequence: 0 }, size }
+    }
+
     #[test]
     fn a_save_supersedes_only_a_version_that_its_handle_knows() {
-        let mut handles = create_writers();
-        handles.record_move(10);
+        let (mut handles, former) = (create_writers(), create_version(1, 4));
+        handles.insert_handle(4, AccessMask::READ_WRITE, 0);
+        handles.record_move(former, create_version(2, 10), None);
         handles.insert_handle(3, AccessMask::WRITE, 0);
         handles.handle_event(2, HandleEvent::ReadUnderLock);
+        handles.handle_event(4, HandleEvent::Used);
+        let restoration = EditVerdict::RestoreVersion(former.version);
         for (id, replaced, has_lock, expected) in [
-            (1, 0..1, false, EditVerdict::Refuse),
-            (1, 10..11, false, EditVerdict::Refuse),
+            (1, 0..1, false, restoration),
+            (1, 4..5, false, restoration),
+            (1, 12..12, false, restoration),
+            (1, 10..11, false, EditVerdict::Supersede),
             (1, 9..11, true, EditVerdict::KeepBase),
+            (1, 5..5, true, EditVerdict::Supersede),
             (1, 10..11, true, EditVerdict::Supersede),
-            (1, 0..0, false, EditVerdict::Supersede),
+            (1, APPEND, false, EditVerdict::Supersede),
             (2, 0..1, false, EditVerdict::Supersede),
             (3, 0..1, false, EditVerdict::Supersede),
+            (4, 0..1, false, EditVerdict::KeepBase),
         ] {
-            assert_eq!(handles.check_edit(id, &replaced, has_lock), expected, "{id} {replaced:?} {has_lock}");
+            assert_eq!(handles.check_edit(id, &replaced, 10, has_lock), expected, "{id} {replaced:?} {has_lock}");
         }
+    }
+
+    #[test]
+    fn a_restoration_outdates_the_users_of_the_version_that_it_leaves() {
+        let (mut handles, former, remote) = (create_writers(), create_version(1, 4), create_version(2, 10));
+        handles.record_move(former, remote, None);
+        handles.handle_event(2, HandleEvent::Used);
+        assert!(handles.permit_restoration(Some(remote.version)) && !handles.permit_restoration(None));
+        handles.record_move(remote, former, Some(former.version));
+        assert_eq!(handles.check_edit(1, &(0..1), 4, false), EditVerdict::Supersede);
+        assert_eq!(handles.check_edit(2, &(0..1), 4, false), EditVerdict::RestoreVersion(remote.version));
+        handles.record_move(former, remote, Some(remote.version));
+        assert_eq!(handles.check_edit(2, &(0..1), 10, false), EditVerdict::KeepBase);
     }
 
     #[test]
@@ -213,7 +295,7 @@ mod tests {
         let mut handles = create_writers();
         let movers = [Mover::Reader, Mover::FirstLock(1), Mover::FirstLock(2)];
         assert_eq!(movers.map(|mover| handles.permit_move(mover)), [false, true, true]);
-        handles.handle_event(1, HandleEvent::Edited { has_lock: false, verdict: EditVerdict::Supersede });
+        handles.handle_event(1, HandleEvent::Edited { has_lock: false });
         assert_eq!(movers.map(|mover| handles.permit_move(mover)), [false, true, false]);
         (1..=2).for_each(|id| handles.handle_event(id, HandleEvent::DeclaredAppendOnly));
         assert_eq!(movers.map(|mover| handles.permit_move(mover)), [true; 3]);

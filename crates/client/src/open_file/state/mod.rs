@@ -4,6 +4,7 @@ mod access;
 mod edits;
 mod handles;
 
+use std::ops::Range;
 use std::time::Duration;
 
 use pandofs_protocol::mode_bits::{SET_GID, SET_UID};
@@ -11,9 +12,11 @@ use pandofs_protocol::mode_bits::{SET_GID, SET_UID};
 pub use self::access::Level;
 pub(super) use self::access::{Access, AccessEvent};
 pub(super) use self::edits::{EditBatch, EditStamp, Failure, keeps_set_id_bits};
-pub use self::handles::EditVerdict;
-pub(super) use self::handles::{HandleEvent, HandleId, Handles, Mover};
+pub(super) use self::handles::{EditVerdict, HandleEvent, HandleId, Handles, MovedVersion, Mover};
 use crate::{AccessMask, Attributes, ChangeToken, Credentials, Error, FileTime, ThreadId, TimeUpdate, VersionId};
+
+/// The range of the bytes that an append replaces. See [`File::start_edit`](crate::File::start_edit).
+pub const APPEND: Range<u64> = 0..0;
 
 /// The kernel splits a `writev` after 256 buffers, each of which can have one byte.
 const MIN_SPLIT_WRITE_BYTES: usize = 256;
@@ -73,8 +76,8 @@ pub(super) struct FileState {
     /// The edits of the running commit, and those made since its start.
     sent_edits: Option<EditBatch>,
     new_edits: Option<EditBatch>,
-    /// A commit that was to keep its base had the same content. Equal versions collapse, so the next one must keep it.
-    keeps_next_base: bool,
+    /// The edit number at the start of the last commit. The stores of a later write-back can be that old.
+    commit_number: u64,
     /// While it is positive, only write-backs are served.
     suspension_count: usize,
     generation: u64,
@@ -92,7 +95,7 @@ impl FileState {
             failure: None,
             sent_edits: None,
             new_edits: None,
-            keeps_next_base: false,
+            commit_number: 0,
             suspension_count: 0,
             generation: 0,
         }
@@ -296,7 +299,7 @@ impl FileState {
         batch.uninformed_handles.extend(handle);
         (batch.last_number, batch.ctime) = (stamp.number, stamp.time.max(last_ctime.add_nanoseconds(1)));
         (batch.is_mtime_explicit, batch.last_truncation) = (false, None);
-        batch.keeps_base |= keeps_base || std::mem::take(&mut self.keeps_next_base);
+        batch.keeps_base |= keeps_base;
         if kind != EditKind::WriteBack || !batch.shows_times {
             batch.mtime = stamp.time;
         }
@@ -304,7 +307,7 @@ impl FileState {
         batch.shows_times |= kind != EditKind::WriteBack;
         match kind {
             EditKind::Write | EditKind::LongAppend => {}
-            EditKind::WriteBack => batch.has_stores = true,
+            EditKind::WriteBack => (batch.has_stores, batch.first_number) = (true, self.commit_number),
             EditKind::Rewrite(thread, now) => (batch.is_rewrite, batch.last_truncation) = (true, Some((thread, now))),
             EditKind::SetTimes { mtime, atime } => {
                 (batch.mtime, batch.is_mtime_explicit, batch.atime) = (mtime, true, atime.or(batch.atime))
@@ -319,20 +322,21 @@ impl FileState {
         (self.handles.is_plain_writer(handle) && !self.has_set_id_bits()).then(|| batch.writer.clone())
     }
 
-    /// Returns the edits that the commit saves. Only one commit may run at a time.
-    pub fn start_commit(&mut self) -> Option<EditBatch> {
+    /// Returns the edits that the commit saves. Only one commit may run at a time. `number` is a new edit number.
+    pub fn start_commit(&mut self, number: u64) -> Option<EditBatch> {
         debug_assert!(self.sent_edits.is_none(), "a commit is running");
         let is_savable = self.is_savable();
+        self.commit_number = number;
         self.sent_edits = self.new_edits.take_if(|_| is_savable);
         self.sent_edits.clone()
     }
 
     /// The running commit has made `attributes` the visible version.
     pub fn finish_commit(&mut self, attributes: Attributes, is_content_unchanged: bool) {
-        let keeps_next_base = self.sent_edits.take().is_some_and(|batch| batch.keeps_base) && is_content_unchanged;
-        match &mut self.new_edits {
-            Some(batch) => batch.keeps_base |= keeps_next_base,
-            None => self.keeps_next_base = keeps_next_base,
+        // Equal versions collapse, so only a commit of other content leaves the base.
+        if self.sent_edits.take().is_some_and(|batch| batch.keeps_base) && !is_content_unchanged {
+            self.handles.record_kept_base();
+            self.new_edits.iter_mut().for_each(|batch| batch.keeps_base = false);
         }
         (self.base, self.failure) = (attributes, None);
         self.observe_visible_version(attributes);

@@ -47,7 +47,7 @@ def check_versions(work_directory: Path) -> Result:
                 process = PROCESS_CONTEXT.Process(target=write_byte, args=(editor,))
                 process.start()
                 process.join()
-                assert process.exitcode in (0, errno.EIO), f"{name}: {process.exitcode=}"
+                assert process.exitcode in (0, errno.ESTALE), f"{name}: {process.exitcode=}"
                 if process.exitcode == 0:
                     expected[name].add(b"Eooo")
             file.write(b"2")

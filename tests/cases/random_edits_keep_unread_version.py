@@ -42,7 +42,7 @@ def run_step(generator: random.Random, path: Path, editor: int) -> str:
                 CALLS[name](editor)
         except OSError as error:
             # Another handle relies on the new version.
-            if error.errno != errno.EIO or step == "locked":
+            if error.errno != errno.ESTALE or step == "locked":
                 raise
         fcntl.flock(editor, fcntl.LOCK_UN)
         step += str(names)

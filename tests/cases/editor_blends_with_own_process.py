@@ -1,7 +1,8 @@
 #!/usr/bin/env python3
 """An editor at austin has read a file, and munich rewrites it. Another handle of its own process locks and reads the new version, and is in
 the middle of a change when the editor writes. Control: the editor does not write.
-Right outcome: one version has exactly that change. The editor's write is refused, or is a version of its own."""
+Right outcome: one version has exactly that change. The editor's write is refused, or is a version of its own. A store
+to a mapping also keeps the version of munich."""
 
 import contextlib
 import fcntl
@@ -44,6 +45,8 @@ def check_versions(work_directory: Path) -> Result:
         os.close(editor)
     cluster.sync_sites()
     contents = {name: {path.read_bytes() for path in munich.glob(f"{name}*")} for name in NAMES}
+    # The kernel does not tell whose mapping a store came from, and the editor has not read this version.
+    expected["mapped"].add(b"m" * 8)
     return Result(contents == expected, f"{contents=}")
 
 

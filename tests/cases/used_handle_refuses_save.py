@@ -1,7 +1,9 @@
 #!/usr/bin/env python3
 """An editor at austin has read a file, and munich rewrites it. Another process locks, unlocks and reads it through an earlier O_RDWR handle,
-which stays open. The editor writes. Control: that handle is O_RDONLY. Right outcome: the write succeeds, and both versions remain."""
+which stays open. The editor writes. Control: that handle is O_RDONLY.
+Right outcome: the write is a version of its own, or fails with ESTALE and has no effect. It succeeds once that process has gone."""
 
+import errno
 import fcntl
 import os
 import signal
@@ -28,12 +30,17 @@ def check_save(work_directory: Path) -> Result:
     cluster.sync_sites()
     (munich / "f").write_bytes(b"munich")
     cluster.sync_sites()
-    PROCESS_CONTEXT.Process(target=read_after_lock, args=(viewer, has_read)).start()
+    process = PROCESS_CONTEXT.Process(target=read_after_lock, args=(viewer, has_read))
+    process.start()
     has_read.wait()
     try:
         os.pwrite(editor, b"E", 0)
     except OSError as error:
-        return Result(False, f"{error=}")
+        if error.errno != errno.ESTALE or os.pread(viewer, 9, 0) != b"munich":
+            return Result(False, f"{error=}")
+        process.kill()
+        process.join()
+        os.pwrite(editor, b"E", 0)
     os.close(editor)
     cluster.sync_sites()
     contents = [each.read_bytes() for each in munich.glob("f*")]

@@ -52,10 +52,14 @@ impl File {
         self.buffer.lock_state().get_generation()
     }
 
-    /// The bytes that `range` has now, whatever happens to the file later.
+    /// Like [`Self::take_snapshot`], for bytes that reach the application.
+    pub fn read_snapshot(&self, range: &Range<u64>) -> Result<Snapshot, Error> {
+        self.record_read(self.get_thread()).and_then(|()| self.take_snapshot(range))
+    }
+
+    /// The bytes that `range` has now, whatever happens to the file later. It does not count as a read through this handle.
     pub fn take_snapshot(&self, range: &Range<u64>) -> Result<Snapshot, Error> {
-        self.buffer.check_not_fenced()?;
-        self.record_read(self.get_thread()).map(|()| self.buffer.editor.take_snapshot(range))
+        self.buffer.check_not_fenced().map(|()| self.buffer.editor.take_snapshot(range))
     }
 
     /// `SEEK_HOLE` if `is_hole` is set, or else `SEEK_DATA`. Returns the size if there is no such offset before it.

@@ -73,7 +73,7 @@ impl Vfs {
             source.file.get_attributes().await?.size
         };
         let length = length.min(source_size.saturating_sub(source_offset));
-        let snapshot = source.file.take_snapshot(&(source_offset..source_offset + length))?;
+        let snapshot = source.file.read_snapshot(&(source_offset..source_offset + length))?;
         let copy_part = async |start: u64, end: u64| {
             let wait = target.node.start_activity(Activity::SourceWait);
             let range = source_offset + start..source_offset + end;

@@ -37,7 +37,7 @@ mod window;
 
 pub use client::{ChunkClient, ChunkOptions};
 pub use collector::{Collector, NodePoll, PeerLeases, ReferenceBatch, References};
-pub use editor::{ChunkEpochs, FileEditor, SharedEditor, Snapshot, merge_bytes};
+pub use editor::{ChunkEpochs, FileEditor, SharedEditor, Snapshot};
 pub use error::ChunkError;
 pub use manifest::{MAX_FILE_BYTES, MAX_INLINE_BYTES, MAX_MANIFEST_BYTES, Manifest};
 pub use priority::Priority;

@@ -49,7 +49,7 @@ impl SharedEditor {
             return None;
         }
         let source = state.staging.try_stage_bytes(data, self.chunk_bytes)?;
-        state.add_edit(Edit::Write { offset, length, source, is_write_back: false });
+        state.add_edit(Edit::Write { offset, length, source });
         Some(start)
     }
 

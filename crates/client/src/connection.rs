@@ -387,13 +387,13 @@ impl Connection {
         &self,
         call: &mut PendingCall,
         shard: ShardId,
-        deadline: Duration,
+        mut deadline: Duration,
     ) -> Result<Option<Response>, Error> {
         if !self.is_map_checked.get() && !Box::pin(self.check_map(deadline)).await {
             return Ok(None);
         }
         let runtime = self.get_runtime();
-        let (start, mut attempt_count) = (runtime.get_monotonic_time(), 0);
+        let (mut start, mut attempt_count) = (runtime.get_monotonic_time(), 0);
         loop {
             let now = runtime.get_monotonic_time();
             if now >= deadline {
@@ -407,6 +407,11 @@ impl Connection {
             call.may_have_executed |= call.slot.is_some();
             let result = self.router.call_once(self.site, shard, Service::Namespace, &call.request, timeout).await;
             call.may_have_executed = earlier_may_have_executed;
+            // This client has been paused, so that time tells nothing about the nodes.
+            let paused_time = runtime.get_monotonic_time().saturating_sub(now + timeout);
+            if paused_time > ATTEMPT_TIMEOUT && call.slot.is_none() {
+                (start, deadline) = (start + paused_time, deadline + paused_time);
+            }
             match result {
                 Ok(response) => {
                     self.clock_recovery.cancel_recovery();
@@ -419,7 +424,7 @@ impl Connection {
                 Err(RouteError::NotLeader { .. } | RouteError::Overloaded) => {}
             }
             // Nodes that have not learnt this client's timestamp from each other by now have forgotten it.
-            if self.router.is_timestamp_refused.take() && now - start >= ATTEMPT_TIMEOUT {
+            if self.router.is_timestamp_refused.take() && now >= start + ATTEMPT_TIMEOUT {
                 self.clock_recovery.start_recovery(&self.router, self.site, &call.request.credentials);
             }
             attempt_count += 1;

@@ -216,7 +216,8 @@ pub enum CommitResult {
 pub enum Refusal {
     /// The epoch has ended, or the base is not the tip of its branch.
     Fenced,
-    /// The file has no name left. Unless the unlink is local, [`CommitTarget::Revival`] saves the version.
+    /// The file has no name left. Unless the unlink is local, [`CommitTarget::Revival`] saves the version. A location that is
+    /// not deleted is that of the conflict copy in which the writer of a purged file continues.
     Deleted(FileLocation),
     Failed(Error),
 }

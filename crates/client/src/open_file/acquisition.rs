@@ -9,7 +9,7 @@ use pandofs_runtime::probe;
 
 use super::buffer::{Activity, ActivityGuard, Buffer, SharedTask};
 use super::state::{AccessEvent, Level};
-use crate::connection::{ATTEMPT_TIMEOUT, CALL_TIMEOUT};
+use crate::connection::CALL_TIMEOUT;
 use crate::error::expect_reply;
 use crate::{AccessMask, Client, Error};
 
@@ -48,16 +48,7 @@ impl Caller {
         session.start_watch(client, request.file.buffer);
         let error = loop {
             let sent_at = runtime.get_monotonic_time();
-            let reply = match client.send_call(Call::Acquire(request)).await {
-                // This client has been paused, so the timeout tells nothing about the nodes.
-                Err(Error::Unavailable { .. })
-                    if runtime.get_monotonic_time() > sent_at + CALL_TIMEOUT + 2 * ATTEMPT_TIMEOUT =>
-                {
-                    continue;
-                }
-                result => result?,
-            };
-            match expect_reply!(reply, Acquisition)? {
+            match expect_reply!(client.send_call(Call::Acquire(request)).await?, Acquisition)? {
                 Acquisition::Granted(grant) => return Ok(Some((*grant, sent_at))),
                 Acquisition::Fenced => return Ok(None),
                 Acquisition::Queued { .. } if !is_awaited() => break Error::Cancelled,

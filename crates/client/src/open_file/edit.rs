@@ -9,7 +9,7 @@ use super::acquisition::Caller;
 use super::buffer::{Activity, ActivityGuard};
 use super::state::{EditKind, EditVerdict, HandleEvent, Linkage, keeps_set_id_bits};
 use super::{APPEND, Barrier, File, Level, WHOLE_FILE};
-use crate::{Capabilities, Capability, ChunkError, Credentials, Error};
+use crate::{ChunkError, Credentials, Error};
 
 /// Other sites fetch data only once a version refers to it, so a large file is committed while it is written.
 const COMMIT_INTERVAL_BYTES: u64 = 64 << 20;
@@ -86,6 +86,9 @@ impl File {
             let base = Some(buffer.base_change_count.get());
             if buffer.has_activity(|activity| activity == Activity::Pause) {
                 buffer.wait_until(|| !buffer.has_activity(|activity| activity == Activity::Pause)).await;
+            } else if buffer.origin.is_delegation_unverified.take() {
+                let confirmation = caller.client.wait_cancellably(buffer.start_confirmation()).await.flatten();
+                confirmation.inspect_err(|_| buffer.origin.is_delegation_unverified.set(true))?;
             } else if let EditVerdict::RestoreVersion(version) = self.check_edit(&caller, &replaced) {
                 Box::pin(buffer.restore_version(&caller, version)).await?;
             } else if !buffer.editor.is_dirty()
@@ -202,15 +205,7 @@ impl File {
     /// Accepts pages with the stores to a mapping. It never extends the file, and waits for no recall. It fails only
     /// if the file is fenced.
     pub async fn write_back(&self, offset: u64, data: &[u8]) -> Result<(), Error> {
-        let (buffer, mut user) = (&self.buffer, self.editing_user.borrow().clone());
-        // Stores keep the set-id bits, as a commit does by `CAP_FSETID`.
-        if !keeps_set_id_bits(&user) {
-            let capabilities =
-                user.capabilities.get_or_insert_with(|| Box::new(Capabilities { bits: 0, mapped_ids: None }));
-            if capabilities.mapped_ids.is_none() {
-                capabilities.bits |= Capability::Fsetid.to_bit();
-            }
-        }
+        let (buffer, user) = (&self.buffer, self.editing_user.borrow().clone());
         // The pages are the only copy of the stores, so they are accepted even while uploads fail.
         if !buffer.is_savable() || !buffer.lock_state().is_stalled() {
             let wait = self

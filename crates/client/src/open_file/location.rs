@@ -24,6 +24,8 @@ pub(super) struct Origin {
     last_location: RefCell<Option<Location>>,
     /// A timestamp at which the file still had its record.
     located_at: Cell<u64>,
+    /// Set if the buffer has followed its file to another inode, where another buffer can have the delegation.
+    pub is_delegation_unverified: Cell<bool>,
     /// The age of the buffer, in the ticks of [`crate::handle_leases`].
     tick_count: Cell<u64>,
 }
@@ -37,6 +39,7 @@ impl Origin {
             copy_of: Cell::new(None),
             last_location: RefCell::default(),
             located_at: Cell::new(opened_at),
+            is_delegation_unverified: Cell::new(false),
             tick_count: Cell::new(0),
         }
     }
@@ -80,17 +83,28 @@ impl Buffer {
             Err(error) if error.is_not_found() => return Ok(()),
             result => expect_reply!(result?, Location)?,
         };
-        let (known, link_count) = (self.lock_state().get_base(), u32::from(!location.is_deleted));
-        self.follow_inode(Attributes {
-            inode: location.inode,
-            representative: known.representative.or(Some(inode)),
-            link_count,
-            ..known
-        });
+        self.follow_location(&location);
         self.lock_state().set_linkage(if location.is_local_unlink { Linkage::Unlinked } else { Linkage::Linked });
         self.origin.located_at.set(located_at);
         self.origin.last_location.replace(Some(Location::new(location.parent, location.name)));
         Ok(())
+    }
+
+    pub fn follow_location(self: &Rc<Self>, location: &FileLocation) {
+        let (known, link_count) = (self.lock_state().get_base(), u32::from(!location.is_deleted));
+        let representative = known.representative.or(Some(known.inode));
+        self.follow_inode(Attributes { inode: location.inode, representative, link_count, ..known });
+    }
+
+    /// The record of the file is purged, and the buffer belongs in a conflict copy that has outlived it.
+    pub fn continue_in_copy(self: &Rc<Self>, copy: &FileLocation) {
+        if let Some(epoch) = self.get_epoch() {
+            let (client, inode, id) = (self.client.clone(), self.get_inode(), self.id);
+            self.lose_delegation();
+            self.handle_access_event(AccessEvent::EpochEnded(epoch));
+            self.client.get_runtime().spawn(async move { client.return_unused_epoch(inode, id, epoch).await });
+        }
+        self.follow_location(copy);
     }
 
     /// Continues in the inode of `current`, with the same bytes.
@@ -105,6 +119,7 @@ impl Buffer {
         state.set_linkage(Linkage::Linked);
         state.access.handle_event(AccessEvent::DelegationDoubted, self.get_time());
         drop(state);
+        self.origin.is_delegation_unverified.set(true);
         if is_listed {
             self.get_table().insert_buffer(self);
         }

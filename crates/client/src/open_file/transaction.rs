@@ -155,6 +155,7 @@ impl Member {
         if let Some((attributes, manifest)) = attributes.zip(manifest) {
             probe!("client.open_file_revived" if commit.version.as_ref().is_some_and(|version| version.target != CommitTarget::File));
             buffer.follow_inode(attributes);
+            buffer.origin.is_delegation_unverified.set(false);
             let shown = buffer.shared.get_attributes();
             let mut state = buffer.lock_state();
             state.finish_commit(attributes, manifest == buffer.editor.get_base());
@@ -211,6 +212,7 @@ impl Member {
             // The parent for a revival has just been deleted.
             None | Some(Refusal::Failed(NamespaceError::NotFound)) => {}
             Some(Refusal::Fenced) => buffer.lose_delegation(),
+            Some(Refusal::Deleted(copy)) if !copy.is_deleted => buffer.continue_in_copy(copy),
             Some(Refusal::Deleted(location)) if !location.is_local_unlink => {}
             Some(Refusal::Deleted(_)) => buffer.lock_state().set_linkage(Linkage::Private),
             Some(Refusal::Failed(NamespaceError::StaleInode)) if is_unlinked => {

@@ -394,9 +394,10 @@ fn a_delegation_saves_log_writes_and_changes_no_result() {
 #[test]
 fn a_client_that_only_locks_a_file_regains_its_delegation() {
     run_test(7, async |fixture| {
-        let [other] = fixture.open_from_clients().await;
         let client = fixture.create_client(AUSTIN);
         client.enable_cache(LeasePolicy::WhenBusy, Box::new(|_| None));
+        client.write_file(b"f", b"0").await.unwrap();
+        let other = open_path(&fixture.create_client(AUSTIN), "f", OpenOptions::READ).await;
         let mapping = MappedFile::open(&client, "f", OpenOptions::READ_WRITE).await;
         for _ in 0..2 {
             cycle_lock(&other, 1).await;

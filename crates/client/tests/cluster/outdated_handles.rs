@@ -10,6 +10,10 @@ use crate::revival::LOCK;
 /// Returns an editor that has read `old`, and a handle of its client that has read `munich` and still has its lock.
 async fn move_editor(fixture: &Fixture, client: &Client) -> (File, MappedFile) {
     client.write_file(b"f", b"old").await.unwrap();
+    move_editor_of_existing_file(fixture, client).await
+}
+
+async fn move_editor_of_existing_file(fixture: &Fixture, client: &Client) -> (File, MappedFile) {
     let editor = open_path(client, "f", OpenOptions::READ_WRITE).await;
     let locker = MappedFile::open(client, "f", OpenOptions::READ_WRITE).await;
     assert_eq!(read_whole_file(&editor).await, "old");
@@ -42,7 +46,7 @@ fn a_restored_version_includes_the_saves_of_the_other_writers_of_its_site() {
         let (client, other_client) = (fixture.create_client(AUSTIN), fixture.create_client(AUSTIN));
         client.write_file(b"f", b"old").await.unwrap();
         let other = open_path(&other_client, "f", OpenOptions::WRITE).await;
-        let (editor, locker) = move_editor(&fixture, &client).await;
+        let (editor, locker) = move_editor_of_existing_file(&fixture, &client).await;
         locker.file.release_owner(LOCK.owner).await.unwrap();
         other.write_at(0, b"O").await.and(other.close().await).unwrap();
         editor.write_at(2, b"D").await.and(editor.close().await).unwrap();

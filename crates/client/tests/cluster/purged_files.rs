@@ -149,8 +149,9 @@ fn a_local_unlink_of_a_purged_file_holds_unless_the_writer_belongs_in_a_conflict
             process.resume();
             append_and_sync(&file, "late").await;
             let files = fixture.read_converged_files("").await;
-            let has_save = files.iter().any(|(_, content)| content.ends_with(b"late"));
-            assert_eq!(has_save, is_in_copy, "is_revived={is_revived}: {files:?}");
+            let contents = Vec::from_iter(files.iter().map(|(_, content)| &content[..]));
+            let expected: &[&[u8]] = if is_in_copy { &[b"012late"] } else { &[b"remote"] };
+            assert_eq!(contents, expected, "is_revived={is_revived}: {files:?}");
         });
     }
 }

@@ -21,7 +21,9 @@ use crate::rows::decode_stored;
 use crate::service::NamespaceService;
 
 const PURGE_LOG_TAG: u8 = 2;
-const COPIES_SUFFIX: u8 = 2;
+/// Formats 1 to 3 wrote these rows, which lack the inodes of the copies.
+const COPY_VERSIONS_SUFFIX: u8 = 2;
+const COPIES_SUFFIX: u8 = 3;
 const RETENTION_TIME: Duration = Duration::from_secs(30 * 24 * 3600);
 const PAGE_LIMIT: ScanLimit = ScanLimit { row_count: 1024, byte_count: 1 << 18 };
 
@@ -31,19 +33,33 @@ fn encode_key(timestamp: u64) -> Bytes {
 
 /// What [`crate::revival::Handle`] needs to find the copy in which a writer continues.
 #[derive(Serialize, Deserialize)]
-struct FileWithCopies {
+struct FileWithCopies<C = (VersionId, Inode)> {
     /// The file and its predecessors.
     inodes: Vec<Inode>,
-    /// The first version of each copy.
-    copy_versions: Vec<VersionId>,
+    /// The first version and the inode of each copy.
+    copies: Vec<C>,
     lineage: Lineage,
 }
 
-impl FileWithCopies {
-    /// Whether a commit to `inode` on `base` is to this file, and belongs in none of its copies.
-    fn is_target(&self, inode: Inode, base: VersionId) -> bool {
-        let is_kept = |&version: &VersionId| version == base || self.lineage.is_descendant(version, base);
-        self.inodes.contains(&inode) && !self.copy_versions.iter().any(is_kept)
+impl<C: Copy + Ord> FileWithCopies<C> {
+    /// `None` if a commit to `inode` is not to this file. Otherwise the copy in which it belongs if it is on `base`, if any.
+    fn find_copy(&self, inode: Inode, base: VersionId, get_version: impl Fn(C) -> VersionId) -> Option<Option<C>> {
+        let is_kept = |&copy: &C| get_version(copy) == base || self.lineage.is_descendant(get_version(copy), base);
+        self.inodes.contains(&inode).then(|| self.copies.iter().copied().filter(is_kept).max())
+    }
+}
+
+/// `None` if the row does not decide on a commit to `inode` on `base`. Otherwise the copy in which it belongs, if any.
+fn search_row(key: &[u8], value: &Bytes, inode: Inode, base: VersionId) -> Option<Option<Inode>> {
+    match key.get(encode_key(0).len()) {
+        None => decode_stored::<Vec<Inode>>(value).binary_search(&inode).is_ok().then_some(None),
+        Some(&COPIES_SUFFIX) => (decode_stored::<Vec<FileWithCopies>>(value).iter())
+            .find_map(|file| file.find_copy(inode, base, |(version, _)| version))
+            .map(|copy| copy.map(|(_, inode)| inode)),
+        Some(&COPY_VERSIONS_SUFFIX) => (decode_stored::<Vec<FileWithCopies<VersionId>>>(value).iter())
+            .any(|file| file.find_copy(inode, base, |version| version) == Some(None))
+            .then_some(None),
+        Some(_) => None,
     }
 }
 
@@ -66,10 +82,10 @@ impl PurgeLogRow {
         let Ok(lineage) = Lineage::load(inode, site, &mut table);
         let find_first_version = |&copy: &Inode| {
             let Ok(record) = load_partial_record(copy, &mut table);
-            record?.materialized.first().copied()
+            Some((*record?.materialized.first()?, copy))
         };
-        let copy_versions = copies.iter().filter_map(find_first_version).collect();
-        self.1.push(FileWithCopies { inodes: inodes.collect(), copy_versions, lineage });
+        let copies = copies.iter().filter_map(find_first_version).collect();
+        self.1.push(FileWithCopies { inodes: inodes.collect(), copies, lineage });
     }
 
     pub fn write_row(mut self, store: &Store, writes: &mut WriteBatch) {
@@ -111,20 +127,13 @@ impl NamespaceService {
             let scan_page = || self.state.get_table(shard).scan(&range, PAGE_LIMIT);
             let rows = self.store.reads.read(shard, |_| Ok(scan_page())).await?;
             let Some((last_key, _)) = rows.last() else { return Ok(None) };
-            let has_file = |(key, value): &(Bytes, Bytes)| match key.get(encode_key(0).len()) {
-                None => decode_stored::<Vec<Inode>>(value).binary_search(&inode).is_ok(),
-                Some(&COPIES_SUFFIX) => {
-                    decode_stored::<Vec<FileWithCopies>>(value).iter().any(|file| file.is_target(inode, base))
-                }
-                Some(_) => false,
-            };
-            if rows.iter().any(has_file) {
+            if let Some(copy) = rows.iter().find_map(|(key, value)| search_row(key, value, inode, base)) {
                 let location = FileLocation {
-                    inode,
+                    inode: copy.unwrap_or(inode),
                     parent: Inode::ROOT,
                     name: Bytes::new(),
-                    is_deleted: true,
-                    is_local_unlink: true,
+                    is_deleted: copy.is_none(),
+                    is_local_unlink: copy.is_none(),
                 };
                 return Ok(Some(Response::Reply(Reply::Commits(CommitResult::Refused(vec![(
                     0,

@@ -63,9 +63,10 @@ impl EditBatch {
         }
     }
 
-    /// The commit must clear the set-id bits if any of its writers may not keep them.
-    pub fn add_writer(&mut self, user: &Credentials) {
-        if *user != self.writer && (!keeps_set_id_bits(user) || keeps_set_id_bits(&self.writer)) {
+    /// The commit must clear the set-id bits if any of its writers may not keep them. Stores always keep them.
+    pub fn add_writer(&mut self, user: &Credentials, is_store: bool) {
+        let is_decisive = !is_store && (!keeps_set_id_bits(user) || keeps_set_id_bits(&self.writer));
+        if *user != self.writer && (is_decisive || !self.shows_times) {
             self.writer = user.clone();
         }
         self.uids.insert(user.uid);
@@ -73,7 +74,7 @@ impl EditBatch {
 
     /// Joins a batch whose commit has failed with the edits that have followed it.
     pub fn append_batch(mut self, later: Self) -> Self {
-        self.add_writer(&later.writer);
+        self.add_writer(&later.writer, !later.shows_times);
         Self {
             first_number: self.first_number.min(later.first_number),
             shows_times: self.shows_times || later.shows_times,

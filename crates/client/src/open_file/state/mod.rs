@@ -190,7 +190,7 @@ impl FileState {
                 (result.mtime, result.ctime) = (batch.mtime, batch.ctime.max(result.ctime));
             }
             // An edit has left set-id bits only if another client has just set them.
-            if self.linkage == Linkage::Linked && !keeps_set_id_bits(&batch.writer) {
+            if self.linkage == Linkage::Linked && batch.shows_times && !keeps_set_id_bits(&batch.writer) {
                 result.mode = batch.writer.clear_set_id_bits(result.get_ownership()) as u16;
             }
         }
@@ -295,7 +295,7 @@ impl FileState {
         let batch = self
             .new_edits
             .get_or_insert_with(|| EditBatch::new(stamp, user.clone(), self.handles.iter_uids().collect()));
-        batch.add_writer(user);
+        batch.add_writer(user, kind == EditKind::WriteBack);
         batch.uninformed_handles.extend(handle);
         (batch.last_number, batch.ctime) = (stamp.number, stamp.time.max(last_ctime.add_nanoseconds(1)));
         (batch.is_mtime_explicit, batch.last_truncation) = (false, None);

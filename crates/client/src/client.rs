@@ -8,12 +8,12 @@ use pandofs_protocol::{Call, HandleTicket, Reply, ShardMap};
 use pandofs_runtime::SharedRuntime;
 use pandofs_transport::{ShardRouter, SiteId};
 
-use crate::connection::{Connection, PendingCall};
-use crate::entries::KnownDirectory;
 use crate::handle_leases::HandleLeases;
 use crate::hints::InodeCache;
+use crate::namespace::entries::KnownDirectory;
+use crate::open_file::version_changes::VersionChanges;
 use crate::open_file::{Barrier, OpenFiles};
-use crate::version_changes::VersionChanges;
+use crate::rpc::connection::{Connection, PendingCall};
 use crate::{Cancellation, Credentials, Error, Inode};
 
 const DIRECTORY_CACHE_GENERATION_SIZE: usize = 16_384;

@@ -16,36 +16,24 @@
 //! # }
 //! ```
 
-mod attributes;
 mod cache;
-mod call_permits;
 mod cancellation;
 mod client;
-mod clock_recovery;
-mod conflicts;
-mod connection;
-mod entries;
 mod error;
 mod file_clock;
 mod handle_leases;
 mod hints;
-mod listing;
-mod listing_leases;
+mod namespace;
 pub mod open_file;
-mod paths;
-mod receipts;
-mod site;
-mod slots;
-mod tokens;
-mod version_changes;
+mod rpc;
 
 pub use cache::{LeasePolicy, RecallHandler};
 pub use cancellation::Cancellation;
 pub use client::{Client, ThreadId};
-pub use conflicts::Conflict;
 pub use error::Error;
 pub use handle_leases::DirectoryLease;
-pub use listing::Listing;
+pub use namespace::conflicts::Conflict;
+pub use namespace::listing::Listing;
 pub use open_file::{File, OpenOptions};
 pub use pandofs_chunks::{ChunkError, Snapshot};
 pub use pandofs_protocol::cache::{get_access_key, get_inode_key, get_name_key, get_owner_key};

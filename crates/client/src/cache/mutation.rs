@@ -17,7 +17,7 @@ use pandofs_types::{LeaseKey, LeaseWriter};
 use super::Cache;
 use super::changes::Stamp;
 use super::values::{InodeValue, Target, Value, Values};
-use crate::connection::Connection;
+use crate::rpc::connection::Connection;
 use crate::{Attributes, Error, FileKind, Inode, NameHash};
 
 /// If it is dropped before [`Self::finish`], its outcome counts as unknown.

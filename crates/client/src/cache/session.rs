@@ -13,7 +13,7 @@ use super::Cache;
 use super::changes::Stamp;
 use super::demand::{Demand, LeasePolicy};
 use crate::Credentials;
-use crate::connection::ATTEMPT_TIMEOUT;
+use crate::rpc::connection::ATTEMPT_TIMEOUT;
 
 /// Allows for a clock that runs 4% slower than the leader's.
 const DRIFT_MARGIN: Duration = Duration::from_millis(10);

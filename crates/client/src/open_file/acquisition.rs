@@ -9,8 +9,8 @@ use pandofs_runtime::probe;
 
 use super::buffer::{Activity, ActivityGuard, Buffer, SharedTask};
 use super::state::{AccessEvent, Level};
-use crate::connection::CALL_TIMEOUT;
 use crate::error::expect_reply;
+use crate::rpc::connection::CALL_TIMEOUT;
 use crate::{AccessMask, Client, Error};
 
 /// The user of a call on an open file, and the access of their handle.

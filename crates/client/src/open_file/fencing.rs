@@ -9,8 +9,8 @@ use pandofs_runtime::probe;
 
 use super::buffer::{Activity, Buffer};
 use super::state::{AccessEvent, EditBatch, Level};
-use crate::connection::PendingCall;
 use crate::error::expect_reply;
+use crate::rpc::connection::PendingCall;
 use crate::{Client, Error, Inode, NamespaceError};
 
 impl Buffer {

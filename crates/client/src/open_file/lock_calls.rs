@@ -16,8 +16,8 @@ use super::buffer::{Activity, Buffer};
 use super::lock_set::LockSet;
 use super::lock_table::LockGroup;
 use super::{Barrier, Level};
-use crate::connection::PendingCall;
 use crate::error::expect_reply;
+use crate::rpc::connection::PendingCall;
 use crate::{AccessMask, Client, Error, FileLock, Inode, NamespaceError};
 
 /// A change continues through an outage of this length.

@@ -17,8 +17,8 @@ use super::acquisition::Caller;
 use super::buffer::{Activity, Buffer};
 use super::lock_table::LockGroup;
 use super::state::{HandleId, Mover};
-use crate::connection::CALL_TIMEOUT;
 use crate::error::expect_reply;
+use crate::rpc::connection::CALL_TIMEOUT;
 use crate::{Error, FileLock, Inode, LockOwner, LockRange, NamespaceError};
 
 /// Removes a [`LockWait`] from the leader's queue when it is dropped.

@@ -36,6 +36,7 @@ mod state;
 mod table;
 mod timeouts;
 mod transaction;
+pub(crate) mod version_changes;
 mod versions;
 mod write_order;
 

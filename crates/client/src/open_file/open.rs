@@ -15,7 +15,7 @@ use super::buffer::{Activity, Buffer};
 use super::state::AccessEvent;
 use super::write_order::Barrier;
 use crate::error::expect_reply;
-use crate::version_changes::ChangeCount;
+use crate::open_file::version_changes::ChangeCount;
 use crate::{AccessMask, Attributes, ChunkError, Client, Error, FileKind, Inode, NamespaceError};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

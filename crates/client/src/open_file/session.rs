@@ -9,7 +9,7 @@ use pandofs_protocol::{BufferId, Call, FilePoll, FileRecalls, FileReport, Reply,
 use pandofs_transport::{Service, ShardId};
 
 use super::buffer::Buffer;
-use crate::connection::{ATTEMPT_TIMEOUT, MAX_RETRY_DELAY};
+use crate::rpc::connection::{ATTEMPT_TIMEOUT, MAX_RETRY_DELAY};
 use crate::{Client, Credentials};
 
 /// Bounds the size of a poll.

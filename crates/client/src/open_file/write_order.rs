@@ -15,7 +15,7 @@ use pandofs_protocol::limits::MAX_GROUP_COMMIT_COUNT;
 
 use super::buffer::{Activity, ActivityGuard, Buffer};
 use super::state::Level;
-use crate::connection::CALL_TIMEOUT;
+use crate::rpc::connection::CALL_TIMEOUT;
 use crate::{Client, Error, ThreadId};
 
 /// The maximum delay before a refused commit is repeated grows by this much with each attempt.

@@ -16,14 +16,14 @@ use pandofs_runtime::{SharedRuntime, probe};
 use pandofs_transport::{OutageDetector, REPLICA_COUNT, RouteError, Service, ShardId, ShardRouter, SiteId, Target};
 
 use crate::cache::{Cache, Mutation};
-use crate::call_permits::CallPermits;
-use crate::clock_recovery::ClockRecovery;
 use crate::file_clock::FileClock;
 use crate::hints::InodeCache;
 use crate::open_file::ClientTimeouts;
-use crate::receipts::ReceiptTable;
-use crate::slots::{Slot, SlotPool};
-use crate::tokens::TokenTable;
+use crate::rpc::call_permits::CallPermits;
+use crate::rpc::clock_recovery::ClockRecovery;
+use crate::rpc::receipts::ReceiptTable;
+use crate::rpc::slots::{Slot, SlotPool};
+use crate::rpc::tokens::TokenTable;
 use crate::{AccessMask, Attributes, Credentials, Error, Inode, NameHash, NamespaceError};
 
 pub(crate) const CALL_TIMEOUT: Duration = Duration::from_secs(12);

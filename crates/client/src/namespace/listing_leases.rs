@@ -5,7 +5,7 @@ use futures_util::{StreamExt, stream};
 use pandofs_protocol::{Call, ShardMap};
 use tokio::sync::{mpsc, oneshot};
 
-use crate::listing::PageReceiver;
+use crate::namespace::listing::PageReceiver;
 use crate::{Client, DirectoryEntry, FileKind, Inode};
 
 /// The entries that one call leases. They occupy the leader for about 1 ms.

@@ -13,7 +13,7 @@ use tokio::sync::{mpsc, oneshot};
 
 use crate::error::expect_reply;
 use crate::handle_leases::DirectoryLease;
-use crate::listing_leases::{LEASE_BATCH_SIZE, lease_pages, start_leasing};
+use crate::namespace::listing_leases::{LEASE_BATCH_SIZE, lease_pages, start_leasing};
 use crate::{AccessMask, Client, DirectoryEntry, Error, Inode, NameHash};
 
 /// The partitions that are read at once, and the pages that are buffered of each.

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use pandofs_protocol::{Call, Reply};
 
 use crate::error::expect_reply;
-use crate::version_changes::ChangeCount;
+use crate::open_file::version_changes::ChangeCount;
 use crate::{AccessMask, AttributeChanges, Attributes, Client, Error, Inode, NamespaceError, XattrMode};
 
 impl Client {

@@ -7,7 +7,7 @@ use std::time::Duration;
 use pandofs_runtime::SharedRuntime;
 use tokio::sync::{Semaphore, SemaphorePermit};
 
-use crate::connection::CALL_TIMEOUT;
+use crate::rpc::connection::CALL_TIMEOUT;
 
 pub(crate) struct CallPermits {
     semaphore: Semaphore,

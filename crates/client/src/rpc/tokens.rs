@@ -8,7 +8,7 @@ use std::cell::RefCell;
 use pandofs_protocol::{Call, InodeToken, Reply, Request, Response};
 use pandofs_runtime::HashMap;
 
-use crate::connection::{Connection, PendingCall};
+use crate::rpc::connection::{Connection, PendingCall};
 use crate::{Client, Error, Inode};
 
 const GENERATION_SIZE: usize = 400_000;

@@ -11,7 +11,7 @@ use pandofs_protocol::{Call, Request, Response};
 use pandofs_transport::{Service, ShardRouter, SiteId};
 
 use crate::Credentials;
-use crate::connection::{ATTEMPT_TIMEOUT, CALL_TIMEOUT};
+use crate::rpc::connection::{ATTEMPT_TIMEOUT, CALL_TIMEOUT};
 
 #[derive(Default)]
 pub(crate) struct ClockRecovery {

@@ -1,0 +1,9 @@
+//! The calls of a [`Client`](crate::Client) on names, attributes, listings and the whole site.
+
+mod attributes;
+pub mod conflicts;
+pub mod entries;
+pub mod listing;
+mod listing_leases;
+mod paths;
+mod site;

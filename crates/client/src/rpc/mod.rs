@@ -1,0 +1,8 @@
+//! The delivery of calls to shard leaders: retries, request ids, and the state that each request carries.
+
+mod call_permits;
+mod clock_recovery;
+pub mod connection;
+mod receipts;
+mod slots;
+mod tokens;

@@ -99,7 +99,7 @@ fn a_silent_holder_of_a_mapping_delays_readers_once_and_keeps_its_stores() {
         let mapping = map_file(&client).await;
         mapping.store_byte(0, b'1').await.unwrap();
         process.pause();
-        assert!(measure_time(&fixture, other.read_file(b"f")).await < 6 * SECOND);
+        assert!(measure_time(&fixture, other.read_file(b"f")).await < MAP_LEASE + SECOND);
         assert!(measure_time(&fixture, other.read_file(b"f")).await < SECOND / 10);
         fixture.sleep(2 * MAP_LEASE).await;
         process.resume();

@@ -403,7 +403,8 @@ fn a_client_that_only_locks_a_file_regains_its_delegation() {
             cycle_lock(&other, 1).await;
             let count = fixture.count_mutations().await;
             cycle_lock(&mapping.file, 200).await;
-            assert!(fixture.count_mutations().await - count < 20);
+            let mutation_count = fixture.count_mutations().await - count;
+            assert!(mutation_count < 20, "mutation_count={mutation_count}");
         }
         mapping.file.try_lock(EXCLUSIVE).await.unwrap();
         assert_eq!(other.try_lock(EXCLUSIVE).await, Err(Error::Locked));

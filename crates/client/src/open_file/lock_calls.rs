@@ -23,7 +23,8 @@ use crate::{AccessMask, Client, Error, FileLock, Inode, NamespaceError};
 /// A change continues through an outage of this length.
 const CHANGE_TIMEOUT: Duration = Duration::from_secs(600);
 /// A delegation costs two log writes, which this many calls amortize if it is recalled at once.
-const MAX_UNCONTENDED_CALL_COUNT: u32 = 16;
+const MIN_UNCONTENDED_CALL_COUNT: u64 = 16;
+const MAX_BACKOFF_EXPONENT: u32 = 10;
 
 /// The asynchronous methods run under [`LockGroup::change_lock`].
 impl Buffer {
@@ -130,16 +131,29 @@ impl Buffer {
         Ok(true)
     }
 
-    /// Takes a free delegation after many uncontended changes, each of which has cost a log write.
+    /// Asks for a new delegation after many uncontended changes, each of which has cost a log write. It grants no locks
+    /// if another client has one, or has just asked for one. So each failure doubles the number of changes until the next request.
     pub async fn regain_lock_authority(self: &Rc<Self>, caller: &Caller) {
         let group = self.get_locks();
-        let is_permitted = self.is_mappable() && caller.mask == AccessMask::READ_WRITE && self.get_epoch().is_none();
-        if is_permitted && group.granted_call_count.get() >= MAX_UNCONTENDED_CALL_COUNT {
-            group.granted_call_count.set(0);
-            let acquisition = self.start_acquisition_task(caller, Level::Map, false);
-            // Without the delegation, the leader grants the lock.
-            let _ = self.client.get_runtime().run_with_timeout(self.client.get_timeouts().stall, acquisition).await;
+        if self.lock_state().access.may_grant_locks() {
+            return group.authority_request_count.set(0);
         }
+        let is_due =
+            group.granted_call_count.get() >= MIN_UNCONTENDED_CALL_COUNT << group.authority_request_count.get();
+        if !is_due || !self.is_mappable() || caller.mask != AccessMask::READ_WRITE {
+            return;
+        }
+        group.granted_call_count.set(0);
+        group.authority_request_count.update(|count| MAX_BACKOFF_EXPONENT.min(count + 1));
+        let (buffer, caller) = (self.clone(), caller.clone());
+        let request = self.client.run_detached(async move {
+            if let Some(epoch) = buffer.get_epoch() {
+                buffer.return_delegation(epoch).await?;
+            }
+            buffer.start_acquisition_task(&caller, Level::Map, false).await
+        });
+        // After an error, the leader grants the lock.
+        let _ = self.client.get_runtime().run_with_timeout(self.client.get_timeouts().stall, request).await;
     }
 
     /// Returns whether this client may change the locks by itself, at its last poll. A release needs a confirmed delegation

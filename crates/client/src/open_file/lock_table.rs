@@ -23,7 +23,9 @@ pub(super) struct LockGroup {
     /// Whether `held` has changed under a delegation, and so can differ from the set that the leader stores.
     pub has_local_changes: Cell<bool>,
     /// The changes that the leader has granted since the last conflict or request for the delegation.
-    pub granted_call_count: Cell<u32>,
+    pub granted_call_count: Cell<u64>,
+    /// The number of those requests since this client last granted a lock itself.
+    pub authority_request_count: Cell<u32>,
     /// Set while the leader stores locks of this client.
     registration: Cell<Option<LockRegistration>>,
     /// The files to which the buffers have moved during `registration`, oldest first.

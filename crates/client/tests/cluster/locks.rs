@@ -401,10 +401,14 @@ fn a_client_that_only_locks_a_file_regains_its_delegation() {
         let mapping = MappedFile::open(&client, "f", OpenOptions::READ_WRITE).await;
         for _ in 0..2 {
             cycle_lock(&other, 1).await;
+            // The first requests follow the other client's lock too closely.
+            for _ in 0..4 {
+                cycle_lock(&mapping.file, 32).await;
+                fixture.sleep(Duration::from_secs(1)).await;
+            }
             let count = fixture.count_mutations().await;
             cycle_lock(&mapping.file, 200).await;
-            let mutation_count = fixture.count_mutations().await - count;
-            assert!(mutation_count < 20, "mutation_count={mutation_count}");
+            assert_eq!(fixture.count_mutations().await, count);
         }
         mapping.file.try_lock(EXCLUSIVE).await.unwrap();
         assert_eq!(other.try_lock(EXCLUSIVE).await, Err(Error::Locked));

@@ -19,6 +19,12 @@ pub trait PageCache {
     /// `None` means that the cache has given up, or needs no lock.
     fn lock_inode(&self) -> LocalBoxFuture<'_, Option<InodeLock>>;
 
+    /// Precedes the loss of [`Level::Read`](super::Level::Read). The cache may briefly let the reads that have started finish on
+    /// their version. The client serves all calls on the file meanwhile.
+    fn wait_for_reads(&self) -> LocalBoxFuture<'_, ()> {
+        Box::pin(async {})
+    }
+
     /// Returns once no page in `range` has data, and the client has the stores to those pages. The client serves only
     /// write-backs of the file meanwhile, so this must not wait for a page that a waiting read keeps locked.
     fn drop_pages(&self, range: Range<u64>) -> LocalBoxFuture<'_, ()>;

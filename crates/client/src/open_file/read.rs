@@ -47,6 +47,11 @@ impl File {
         }
     }
 
+    /// Obtains the [page level](Self::get_page_level) ahead of a read. The file can move to a later version.
+    pub async fn acquire_page_level(&self) -> Result<(), Error> {
+        self.buffer.wait_for_level(&self.get_caller(), self.get_page_level()).await.map(drop)
+    }
+
     /// Changes with each edit, each change of version and each drop of the pages.
     pub fn get_generation(&self) -> u64 {
         self.buffer.lock_state().get_generation()

@@ -109,6 +109,7 @@ impl Buffer {
     async fn end_read_level(self: &Rc<Self>, sequence: Sequence) {
         if self.get_level() == Level::Read {
             self.wait_for_granted_calls().await;
+            join_all(self.list_caches().iter().map(|cache| cache.wait_for_reads())).await;
         }
         self.handle_access_event(AccessEvent::PagesRecalled(sequence));
         let page_level = self.lock_state().get_page_level();

@@ -5,10 +5,11 @@ use std::time::Duration;
 use bytes::Bytes;
 use pandofs_client::open_file::File;
 
-use super::{DropGuard, Node, run_until};
+use super::{Node, run_until};
 use crate::Error;
 use crate::state::pages::{Activity, PageEvent, may_read_ahead_continue};
 use crate::state::readers::ReaderEvent;
+use crate::state::running_reads::ReadEvent;
 
 /// The kernel repeats a page fault that has failed, and then holds the lock of its process's address space. So for this
 /// long, further fills of that page fail at once.
@@ -26,12 +27,6 @@ pub struct FailedFill {
 }
 
 impl Node {
-    /// Counts `thread` as a reader whose request is in the mount, until the result is dropped.
-    pub fn start_cached_read(&self, thread: u32) -> impl Sized + use<'_> {
-        self.apply_reader_event(ReaderEvent::ReadArrived { thread });
-        DropGuard(move || self.apply_reader_event(ReaderEvent::ReadAnswered { thread }))
-    }
-
     pub fn has_stalled_fill(&self) -> bool {
         self.get_state().pages.find_oldest_fill_time().is_some_and(|time| time + STALL_TIME <= self.get_time())
     }
@@ -44,7 +39,9 @@ impl Node {
         {
             return Err(failed.error);
         }
-        let _read = self.start_cached_read(thread);
+        // A fill without the level must not delay a recall, because its grant can be waiting for the same commit.
+        let has_level = file.get_level() >= file.get_page_level();
+        let _read = (self.start_cached_read(thread), has_level.then(|| self.continue_read(thread)));
         let _fill = self.start_activity(Activity::Fill { pages: self.align_range(range.clone()), start_time });
         let refusal_count = self.get_state().pages.get_refusal_count();
         let refusal = self
@@ -58,6 +55,7 @@ impl Node {
         if data.len() < length {
             self.apply_reader_event(ReaderEvent::PagePadded);
         }
+        self.apply_read_event(ReadEvent::Answered { thread });
         self.apply_page_event(PageEvent::Filled { thread, range });
         Ok(data)
     }

@@ -4,6 +4,7 @@ pub mod edits;
 mod fills;
 mod invalidation;
 mod page_cache;
+mod running_reads;
 mod size_updates;
 mod write_backs;
 
@@ -23,6 +24,7 @@ use crate::state::NodeState;
 use crate::state::node_table::{NodeTable, SentSize};
 use crate::state::pages::{Activity, PageEvent};
 use crate::state::readers::ReaderEvent;
+use crate::state::running_reads::ReadEvent;
 use crate::state::size::SizeEvent;
 use crate::{Error, Handle, HandleId, Kernel, KernelFeatures, NodeId};
 
@@ -195,6 +197,12 @@ impl Node {
 
     fn get_state(&self) -> Ref<'_, NodeState> {
         self.state.borrow()
+    }
+
+    /// Call for a request that is no part of an edit or of a running `read`. The earlier calls of `thread` have returned.
+    pub fn record_new_call(&self, thread: u32) {
+        self.apply_size_event(SizeEvent::RequestArrived { thread });
+        self.apply_read_event(ReadEvent::Ended { thread });
     }
 
     pub fn apply_size_event(&self, event: SizeEvent) {

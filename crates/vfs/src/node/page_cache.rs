@@ -60,6 +60,10 @@ impl PageCache for Node {
         Box::pin(self.lock_inode_for_return())
     }
 
+    fn wait_for_reads(&self) -> LocalBoxFuture<'_, ()> {
+        Box::pin(self.wait_for_started_reads())
+    }
+
     fn drop_pages(&self, range: Range<u64>) -> LocalBoxFuture<'_, ()> {
         Box::pin(self.drop_range(range))
     }

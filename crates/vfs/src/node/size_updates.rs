@@ -171,6 +171,11 @@ impl Node {
     /// The attributes for a reply that the kernel may ignore. They are valid at the last poll.
     pub async fn prepare_attribute_reply(&self, file: &File) -> Result<Attributes, Error> {
         file.get_attributes().await?;
+        self.confirm_attributes(file).await
+    }
+
+    /// Returns the known attributes, once the kernel has their size.
+    pub(super) async fn confirm_attributes(&self, file: &File) -> Result<Attributes, Error> {
         // A new mtime or size makes the caller's thread invalidate the pages.
         drop(self.exclude_page_calls().await);
         loop {

@@ -18,7 +18,7 @@ impl Vfs {
     ) -> Result<Option<Attributes>, Error> {
         let Some(any_handle) = self.find_handle(node) else { return Ok(None) };
         let (node, file) = (&any_handle.node, &any_handle.file);
-        node.apply_size_event(SizeEvent::RequestArrived { thread });
+        node.record_new_call(thread);
         // An error would fail an `open` that has created its file.
         let is_creation = |other: &Handle| other.opener.get() == Some(thread) && other.awaits_permission_check.take();
         if handle.is_none() && node.find_handle(is_creation).is_some() {
@@ -26,8 +26,10 @@ impl Vfs {
         }
         if let Some(reader) = handle.and_then(|id| self.get_handle(id).ok()) {
             reader.file.prepare_cached_read(ThreadId(thread)).await;
+            if !reader.id.is_direct() {
+                return node.start_read(&reader.file, thread).await.map(Some);
+            }
         }
-        let _read = handle.filter(|id| !id.is_direct()).map(|_| node.start_cached_read(thread));
         node.prepare_attribute_reply(file).await.map(Some)
     }
 
@@ -39,7 +41,9 @@ impl Vfs {
     /// For how long the kernel may keep the attributes of `node`, or `None` if it has no handle.
     pub fn get_attribute_lease(&self, node: NodeId) -> Option<Duration> {
         let handle = self.find_handle(node)?;
-        let is_leased = handle.node.has_current_cache() && !handle.awaits_permission_check.get();
+        let is_leased = handle.node.has_current_cache()
+            && !handle.node.is_waiting_for_reads()
+            && !handle.awaits_permission_check.get();
         Some(if is_leased { handle.file.get_attribute_lease() } else { Duration::ZERO })
     }
 

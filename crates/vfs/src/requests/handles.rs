@@ -93,7 +93,7 @@ impl Vfs {
         let handle = self.get_handle(id)?;
         handle.opener.set(None);
         handle.has_locked.set(true);
-        handle.node.apply_size_event(SizeEvent::RequestArrived { thread });
+        handle.node.record_new_call(thread);
         let nodes = self.mount.table.borrow().list_nodes(handle.file.get_known_attributes().inode);
         for node in nodes.filter_map(|node| self.find_node(node)) {
             node.wait_for_released_locks().await;
@@ -115,7 +115,7 @@ impl Vfs {
     pub async fn flush_file(&self, thread: u32, id: HandleId, owner: LockOwner) -> Result<(), Error> {
         let handle = self.get_handle(id)?;
         handle.opener.set(None);
-        handle.node.apply_size_event(SizeEvent::RequestArrived { thread });
+        handle.node.record_new_call(thread);
         Ok(handle.file.close_descriptor(owner).await?)
     }
 

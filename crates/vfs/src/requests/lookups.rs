@@ -4,7 +4,6 @@ use pandofs_client::open_file::{File, PageCache};
 use pandofs_client::{Attributes, Inode};
 
 use crate::state::pages::ALL_PAGES;
-use crate::state::size::SizeEvent;
 use crate::{Error, NodeId, Vfs};
 
 impl Vfs {
@@ -64,7 +63,7 @@ impl Vfs {
         {
             let handle = handles.swap_remove(index);
             let (node, file) = (&handle.node, &handle.file);
-            node.apply_size_event(SizeEvent::RequestArrived { thread });
+            node.record_new_call(thread);
             // The kernel can hold the lock of the directory. It ignores these attributes, and asks again without that lock.
             if node.has_stalled_fill()
                 && !file.can_diverge()

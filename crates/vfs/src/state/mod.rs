@@ -4,6 +4,7 @@ pub mod handle_id;
 pub mod node_table;
 pub mod pages;
 pub mod readers;
+pub mod running_reads;
 pub mod size;
 pub mod stale_bytes;
 
@@ -15,6 +16,7 @@ pub const UNKNOWN_THREAD: u32 = 0;
 pub struct NodeState {
     pub pages: pages::PageState,
     pub readers: readers::Readers,
+    pub running_reads: running_reads::RunningReads,
     pub size: size::SizeState,
 }
 

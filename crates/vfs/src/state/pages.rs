@@ -22,6 +22,8 @@ pub enum Activity {
     EditWait,
     /// A copy into the node waits for its source, and its caller holds the inode lock.
     SourceWait,
+    /// A recall waits for the running reads, and new ones wait for it.
+    ReadWait,
     /// Fills and edits wait.
     Suspension,
 }

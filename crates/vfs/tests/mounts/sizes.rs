@@ -104,3 +104,21 @@ fn truncation_completes_beside_a_read_ahead_of_several_requests() {
         });
     }
 }
+
+#[test]
+fn read_beside_another_mounts_rewrites_returns_whole_versions() {
+    let create_version = |number: u8| vec![number; [1000, 9000, 3000, 500][usize::from(number % 4)]];
+    run_test(&create_version(1), async |fixture| {
+        let (reader, other_mount) = (fixture.open_on_new_mount(READ).await, fixture.create_mount(AUSTIN));
+        let rewrite = async {
+            for number in 2..100 {
+                fixture.rewrite_file(&other_mount, &create_version(number)).await;
+            }
+        };
+        let read = async || {
+            let bytes = reader.read_at(0, 10_000).await.unwrap();
+            assert!(bytes == create_version(bytes[0]), "{} bytes that start with {}", bytes.len(), bytes[0]);
+        };
+        fixture.repeat_during(rewrite, read).await;
+    });
+}

@@ -5,11 +5,12 @@ use std::time::Duration;
 use bytes::Bytes;
 use pandofs_client::open_file::File;
 
-use super::{Node, run_until};
+use super::{Node, find_saved_version, run_until};
 use crate::Error;
 use crate::state::pages::{Activity, PageEvent, may_read_ahead_continue};
 use crate::state::readers::ReaderEvent;
 use crate::state::running_reads::ReadEvent;
+use crate::state::turns::TurnEvent;
 
 /// The kernel repeats a page fault that has failed, and then holds the lock of its process's address space. So for this
 /// long, further fills of that page fail at once.
@@ -57,6 +58,7 @@ impl Node {
         }
         self.apply_read_event(ReadEvent::Answered { thread });
         self.apply_page_event(PageEvent::Filled { thread, range });
+        self.apply_turn_event(TurnEvent::Filled { arrival_time: start_time, version: find_saved_version(file) });
         Ok(data)
     }
 

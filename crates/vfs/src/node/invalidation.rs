@@ -11,6 +11,7 @@ use super::{Node, run_until};
 use crate::HandleId;
 use crate::state::pages::{ALL_PAGES, Activity, PageEvent};
 use crate::state::readers::ReaderEvent;
+use crate::state::turns::TurnEvent;
 
 const MAX_PROBE_BYTES: u64 = 1 << 30;
 /// A probe that has found a write-back waits for the inode lock, which a waiting request can hold. A later one finds none.
@@ -95,6 +96,7 @@ impl Node {
             self.invalidate_range(range.clone()).await;
             if range == ALL_PAGES {
                 self.apply_page_event(PageEvent::AllDropped);
+                self.apply_turn_event(TurnEvent::AllDropped);
             }
         }
         if self.find_file_size().is_some_and(|size| size < range.end) {

@@ -26,6 +26,7 @@ use crate::state::pages::{Activity, PageEvent};
 use crate::state::readers::ReaderEvent;
 use crate::state::running_reads::ReadEvent;
 use crate::state::size::SizeEvent;
+use crate::state::turns::TurnEvent;
 use crate::{Error, Handle, HandleId, Kernel, KernelFeatures, NodeId};
 
 /// What the nodes of a mount share.
@@ -213,6 +214,10 @@ impl Node {
     fn apply_page_event(&self, event: PageEvent) {
         self.state.borrow_mut().pages.handle_event(event);
         self.changed.notify_waiters();
+    }
+
+    fn apply_turn_event(&self, event: TurnEvent) {
+        self.state.borrow_mut().turns.handle_event(event, self.get_time());
     }
 
     fn apply_reader_event(&self, event: ReaderEvent) {

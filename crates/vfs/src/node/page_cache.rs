@@ -12,8 +12,6 @@ use crate::state::pages::{ALL_PAGES, Activity};
 use crate::state::size::SizeEvent;
 use crate::{HandleId, InodeLock};
 
-/// Pages of a mappable handle are kept this long after a recall, so that a faulting thread can make its access.
-const HOLD_TIME: Duration = Duration::from_millis(2);
 const LOCK_CHECK_INTERVAL: Duration = Duration::from_millis(250);
 
 impl Node {
@@ -21,7 +19,8 @@ impl Node {
     async fn lock_inode_for_return(&self) -> Option<InodeLock> {
         if self.has_handle(HandleId::is_mappable) {
             if self.may_have_stores() || self.get_state().pages.find_oldest_fill_time().is_some() {
-                self.get_runtime().sleep(HOLD_TIME).await;
+                let hold_time = self.get_state().turns.get_hold_time(self.get_time());
+                self.get_runtime().sleep(hold_time).await;
             }
         } else if !self.get_state().size.may_write_continue() {
             return None;

@@ -7,6 +7,7 @@ pub mod readers;
 pub mod running_reads;
 pub mod size;
 pub mod stale_bytes;
+pub mod turns;
 
 /// The id of a thread outside the mount's PID namespace, and of the kernel itself.
 pub const UNKNOWN_THREAD: u32 = 0;
@@ -18,6 +19,7 @@ pub struct NodeState {
     pub readers: readers::Readers,
     pub running_reads: running_reads::RunningReads,
     pub size: size::SizeState,
+    pub turns: turns::Turns,
 }
 
 const _: () = {

@@ -2,6 +2,7 @@
 
 use futures_util::future::join_all;
 use pandofs_client::Inode;
+use pandofs_vfs::fake::PAGE_BYTES;
 
 use crate::fixture::*;
 
@@ -48,6 +49,29 @@ fn many_mounts_read_through_writable_mappings_without_changing_the_file() {
         };
         join_all((0..8).map(read_mapping)).await;
         assert_eq!(mount.get_client().lookup(Inode::ROOT, PATH).await, Ok(before));
+    });
+}
+
+#[test]
+fn mounts_that_only_read_a_mapping_keep_their_pages_for_many_accesses() {
+    const ACCESS_COUNT: u64 = 1000;
+    run_test(&[7; 8 * PAGE_BYTES as usize], async |fixture| {
+        let runtime = &fixture.cluster.administrator.runtime;
+        let measure_readers = async |mount_count: u32| {
+            let start_time = runtime.get_monotonic_time();
+            let read_mapping = async |_| {
+                let file = fixture.open_on_new_mount(READ_WRITE).await;
+                for index in 0..ACCESS_COUNT {
+                    assert_eq!(file.load_bytes(index % 8 * PAGE_BYTES, 1).await.unwrap(), [7]);
+                    fixture.sleep_briefly().await;
+                }
+                file.close().await.unwrap();
+            };
+            join_all((0..mount_count).map(read_mapping)).await;
+            (runtime.get_monotonic_time() - start_time) / mount_count
+        };
+        let (alone, shared) = (measure_readers(1).await, measure_readers(4).await);
+        assert!(shared < alone * 2, "the accesses of a mount take {shared:?} beside others, and {alone:?} alone");
     });
 }
 

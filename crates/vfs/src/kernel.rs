@@ -31,6 +31,9 @@ pub struct KernelFeatures {
 pub trait Kernel {
     fn get_features(&self) -> KernelFeatures;
 
+    /// Whether no further control descriptor can be opened, as in an unprivileged mount after `umount --lazy`.
+    fn is_unreachable(&self) -> bool;
+
     /// Takes effect before it returns. The kernel also ignores the attributes in the replies to all earlier requests.
     fn expire_attributes(&self, node: NodeId);
 

@@ -6,6 +6,7 @@ import itertools
 import mmap
 import multiprocessing
 import os
+import shutil
 import signal
 import struct
 import subprocess
@@ -43,17 +44,41 @@ def register_experiment(**options):
     return register_function
 
 
+def prepare_user(directory, uid):
+    """Returns copies of the binary, and of what a mount needs from the cluster `directory`, that belong to `uid`."""
+    copy = directory.parent / f"user-{uid}"
+    if not copy.exists():
+        (copy / "certificates").mkdir(parents=True)
+        shutil.copy(os.environ["PANDOFS"], copy / "pandofs")
+        for name in "cluster.toml", *(f"certificates/{name}" for name in ("authority.pem", "client.pem", "client.key")):
+            shutil.chown(shutil.copy(directory / name, copy / name), uid)
+        for path in directory, directory / "mounts":
+            path.chmod(0o755)
+    return copy / "pandofs", copy
+
+
 class Cluster:
     """New mounts of the running cluster in `directory`. `mounts` has their paths of one new directory."""
 
-    def __init__(self, directory, name, mount_count=2, command_prefix=""):
+    def __init__(self, directory, name, mount_count=2, command_prefix="", uid=0):
+        self.uid = uid
         self.mount_points = [directory / "mounts" / f"{name}-{index}" for index in range(mount_count)]
         self.mounts, self.processes = [path / name for path in self.mount_points], []
-        command = [*command_prefix.split(), os.environ["PANDOFS"], "mount", "--cluster", directory, "--site", "austin"]
+        binary, cluster_path = prepare_user(directory, uid) if uid else (os.environ["PANDOFS"], directory)
+        command = [*command_prefix.split(), binary, "mount", "--cluster", cluster_path, "--site", "austin"]
         for path in self.mount_points:
             path.mkdir()
+            os.chown(path, uid, uid)
             log = (directory / "logs" / f"{path.name}.log").open("w")
-            self.processes.append(subprocess.Popen([*command, "--foreground", path], stderr=log))
+            options = {"user": uid, "group": uid, "extra_groups": [], "cwd": "/"} if uid else {}
+            self.processes.append(subprocess.Popen([*command, "--foreground", path], stderr=log, **options))
+
+    def run_function(self, function):
+        """Call in a child process, which becomes the owner of the mounts."""
+        os.setgid(self.uid)
+        os.setuid(self.uid)
+        self.wait_for_mounts()
+        return function(self)
 
     def wait_for_mounts(self):
         deadline = time.monotonic() + MOUNT_TIMEOUT

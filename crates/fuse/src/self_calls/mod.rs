@@ -55,6 +55,7 @@ pub(crate) struct SelfCalls {
     /// By the offset of their `lseek`.
     lock_requests: Rc<RefCell<HashMap<u64, oneshot::Sender<InodeLock>>>>,
     lock_request_count: Cell<u64>,
+    is_unreachable: Cell<bool>,
 }
 
 impl SelfCalls {
@@ -72,6 +73,7 @@ impl SelfCalls {
             descriptors: RefCell::default(),
             lock_requests: Rc::default(),
             lock_request_count: Cell::new(0),
+            is_unreachable: Cell::new(false),
         }))
     }
 
@@ -82,10 +84,16 @@ impl SelfCalls {
             self.directory.pool.start_job(move || job(&directory))
         };
         if let Err(error) = run_job(|directory| Ok(directory.create_detached_mount()?)).await {
-            return tracing::debug!(%error, "control descriptors will be opened by path");
+            tracing::debug!(%error, "control descriptors will be opened by path");
+            return self
+                .is_unreachable
+                .set(run_job(|directory| directory.mount_paths.wait_for_unmount()).await.is_ok());
         }
         match run_job(|directory| directory.mount_paths.wait_for_unmount()).await {
-            Ok(()) => drop(last_release.await),
+            Ok(()) => {
+                last_release.await;
+                self.is_unreachable.set(true);
+            }
             Err(error) => {
                 tracing::warn!(%error, "cannot watch the mount table; control descriptors will be opened by path")
             }
@@ -130,6 +138,10 @@ impl Kernel for SelfCalls {
             can_map_direct_handles: self.capabilities.contains(InitFlags::FUSE_DIRECT_IO_ALLOW_MMAP),
             may_read_dropped_pages: *KERNEL_VERSION < FIRST_RECHECKING_VERSION,
         }
+    }
+
+    fn is_unreachable(&self) -> bool {
+        self.is_unreachable.get()
     }
 
     fn expire_attributes(&self, node: NodeId) {

@@ -37,6 +37,10 @@ impl Kernel for FakeKernel {
         KernelFeatures { page_bytes: PAGE_BYTES, can_map_direct_handles: false, may_read_dropped_pages: true }
     }
 
+    fn is_unreachable(&self) -> bool {
+        false
+    }
+
     fn expire_attributes(&self, node: NodeId) {
         self.0.upgrade().inspect(|mount| mount.get_inode(node).expire_attributes());
     }

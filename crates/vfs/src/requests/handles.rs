@@ -4,8 +4,8 @@ use std::cell::Cell;
 use std::rc::Rc;
 
 use futures_util::future::join_all;
-use pandofs_client::LockOwner;
 use pandofs_client::open_file::{File, PageCache};
+use pandofs_client::{AccessMask, LockOwner};
 
 use crate::node::Node;
 use crate::state::size::SizeEvent;
@@ -60,7 +60,11 @@ impl Vfs {
 
     pub(super) async fn attach_file(&self, node: NodeId, file: File, flags: OpenFlags) -> Rc<Handle> {
         self.handle_count.update(|count| count + 1);
-        let id = HandleId::new(self.handle_count.get(), flags, self.mount.features, file.is_delegated_elsewhere());
+        // A fill through a mappable handle would take the delegation from its holder. Without a control descriptor, a fill
+        // can be padded up to an outdated size.
+        let avoids_fills = flags.options.access == AccessMask::READ_WRITE && file.is_delegated_elsewhere()
+            || self.mount.kernel.is_unreachable();
+        let id = HandleId::new(self.handle_count.get(), flags, self.mount.features, avoids_fills);
         let node = self.find_node(node).unwrap_or_else(|| Node::new(&self.mount, node, &file));
         if flags.is_append && !id.is_readable() {
             file.set_append_only();

@@ -33,13 +33,13 @@ impl HandleId {
     /// The id of every control descriptor. The [`Vfs`](crate::Vfs) does not serve requests on it.
     pub const CONTROL: Self = Self(128 | DIRECT);
 
-    pub(crate) fn new(number: u64, flags: OpenFlags, features: KernelFeatures, is_delegated_elsewhere: bool) -> Self {
+    /// With `avoids_fills`, the handle is direct if it can still be mapped then.
+    pub(crate) fn new(number: u64, flags: OpenFlags, features: KernelFeatures, avoids_fills: bool) -> Self {
         let access = flags.options.access;
         let (is_write_only, is_read_write) = (access == AccessMask::WRITE, access == AccessMask::READ_WRITE);
-        // A fill through a mappable handle would take the delegation from its holder.
-        let avoids_fills = is_delegated_elsewhere && features.can_map_direct_handles;
         // The kernel only guesses the offset of an append, and would put its bytes into the wrong page.
-        let is_direct = is_write_only || is_read_write && (flags.is_append || avoids_fills);
+        let is_direct =
+            is_write_only || is_read_write && flags.is_append || avoids_fills && features.can_map_direct_handles;
         let properties = [
             (is_direct, DIRECT),
             (!is_write_only, READABLE),

@@ -1,6 +1,7 @@
 #!/usr/bin/env python3
-"""A job opens a log with O_TRUNC and writes to it. All nodes are then paused for 10.5 s, during which a second mount calls
-fsync for an appended line. No mount stops. Control: a pause of 8 s. Right outcome: the job's close saves its output."""
+"""A job opens a log with O_TRUNC and writes to it. All nodes are then paused for 10.5 s, during which a second mount appends
+a line and calls fsync. No mount stops. Control: a pause of 8 s. Right outcome: the job's close saves its output,
+and the appended line follows that."""
 
 import os
 import signal
@@ -13,6 +14,12 @@ from common import IS_CONTROL, Cluster, Result, run_case
 PAUSE_SECONDS = 8 if IS_CONTROL else 10.5
 FSYNC_DELAY_SECONDS = 3
 OUTPUT = b"output of the job\n" * 10_000
+LINE = b"appended line\n"
+
+
+def append_line(descriptor: int) -> None:
+    os.write(descriptor, LINE)
+    os.fsync(descriptor)
 
 
 def check_content(work_directory: Path) -> Result:
@@ -26,8 +33,7 @@ def check_content(work_directory: Path) -> Result:
     for pid in pids:
         os.kill(pid, signal.SIGSTOP)
     time.sleep(FSYNC_DELAY_SECONDS)
-    os.write(appender, b"appended line\n")
-    thread = threading.Thread(target=os.fsync, args=(appender,))
+    thread = threading.Thread(target=append_line, args=(appender,))
     thread.start()
     time.sleep(PAUSE_SECONDS - FSYNC_DELAY_SECONDS)
     for pid in pids:
@@ -40,7 +46,7 @@ def check_content(work_directory: Path) -> Result:
         close_error = error
     content = second_path.read_bytes()
     return Result(
-        close_error is None and OUTPUT in content and b"old" not in content,
+        close_error is None and content == OUTPUT + LINE,
         f"close_error={close_error}; size={len(content)}; content={content[:30]!r}",
     )
 

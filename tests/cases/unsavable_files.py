@@ -29,7 +29,7 @@ def start_cluster_with_chunk_disk(work_directory: Path, options: str = "") -> Cl
 def fill_chunk_disk(cluster: Cluster) -> None:
     """Returns once the site has refused a chunk."""
     disk, probe = cluster.directory.parent / "disk", cluster.get_mount("austin") / "probe"
-    run_command("fallocate", "--length", shutil.disk_usage(disk).free, disk / "filler")
+    run_command("dd", "if=/dev/zero", f"of={disk / 'filler'}", "bs=1M", check=False)
     copy = run_command("dd", "if=/dev/urandom", f"of={probe}", "bs=1M", "count=64", "conv=fsync", check=False)
     assert "No space left" in copy.stdout, copy.stdout
     probe.unlink()

@@ -16,9 +16,10 @@ def check_content(work_directory: Path) -> Result:
     command = [BINARY, "mount", "--cluster", cluster.directory, "--site", "austin", "--foreground", mount_point]
     subprocess.Popen(([] if IS_CONTROL else ["unshare", "--pid", "--fork"]) + command, stderr=subprocess.DEVNULL)
     assert wait_until(mount_point.is_mount, 20)
-    with (mount_point / "log").open("wb", buffering=0) as log:
-        with other_path.open("ab") as other_log:
-            other_log.write(b"one\n")
+    with (mount_point / "log").open("wb", buffering=0) as log, other_path.open("ab", buffering=0) as other_log:
+        other_log.write(b"one\n")
+        if os.environ.get("IS_UNSAVED") != "1":
+            other_log.close()
         os.pwritev(log.fileno(), [b"two\n"], 0, os.RWF_APPEND)
     content = other_path.read_bytes()
     return Result(content == b"one\ntwo\n", f"content={content!r}")

@@ -177,6 +177,14 @@ impl Operation {
         }
     }
 
+    /// The ids of a read that has returned [`Content::Parts`].
+    pub fn get_part_ids(&self) -> Option<&[u64]> {
+        match &self.outcome {
+            Outcome::Content(Content::Parts(record_ids)) => Some(record_ids),
+            _ => None,
+        }
+    }
+
     pub fn get_read_ids(&self) -> Option<&[u64]> {
         match &self.outcome {
             Outcome::Content(content) => content.get_record_ids(),

@@ -51,8 +51,19 @@ impl<'a> Register<'a> {
     pub fn get_observed_version(&self, operation: &Operation) -> Option<usize> {
         match operation.call {
             Call::Write(record_id) if operation.is_acknowledged() => self.find_version(&[record_id]),
-            _ => self.find_version(operation.get_read_ids()?),
+            _ => match operation.get_part_ids() {
+                Some(record_ids) => self.find_oldest_version(record_ids),
+                None => self.find_version(operation.get_read_ids()?),
+            },
         }
+    }
+
+    /// A mixed read counts as one of the oldest version that it has a part of, so it is stale unless it has overlapped the
+    /// overwrite. If all its pages are from one version, its size is that of an earlier one.
+    fn find_oldest_version(&self, record_ids: &[u64]) -> Option<usize> {
+        let version = self.find_version(record_ids.get(..1)?)?;
+        let is_possible = |&earlier: &usize| self.get_write(earlier).is_none_or(Operation::is_effect_possible);
+        if record_ids.len() > 1 { Some(version) } else { (0..version).rev().find(is_possible) }
     }
 
     pub fn is_stale(&self, version: usize, required_version: usize) -> bool {
@@ -76,20 +87,24 @@ pub fn check_registers<'a>(history: &'a History, report: &mut Report) -> BTreeMa
     registers
 }
 
-/// A register always exists, and holds exactly one record, of a write that has started and was not refused.
+/// A register always exists, and holds exactly one record, of a write that has started and was not refused. So does each part of a
+/// mixed read.
 fn check_read_values(history: &History, register: &Register, operations: &[&Operation], report: &mut Report) {
     let mut observed_versions = BTreeMap::new();
     for read in operations.iter().filter(|operation| operation.call == Call::Read && !operation.is_unavailable()) {
         let check = if read.path.ends_with(REPLACE_SUFFIX) { Check::AtomicRename } else { Check::AtomicContent };
         report.add_case(check, read.get_errno() != Some(Errno::ENOENT), || format!("the file is missing: {read:?}"));
-        if read.get_read_ids().is_none() {
-            continue;
-        }
-        let version = register.get_observed_version(read);
-        let write = version.and_then(|version| register.get_write(version));
-        let is_valid = version.is_some() && !write.is_some_and(|write| history.is_before(read.end, write.start));
+        let versions = match (read.get_read_ids(), read.get_part_ids()) {
+            (Some(record_ids), _) => vec![register.find_version(record_ids)],
+            (_, Some(record_ids)) => record_ids.iter().map(|&id| register.find_version(&[id])).collect(),
+            _ => continue,
+        };
+        let has_started =
+            |version| register.get_write(version).is_none_or(|write| !history.is_before(read.end, write.start));
+        let is_valid = register.get_observed_version(read).is_some()
+            && versions.iter().all(|version| version.is_some_and(has_started));
         report.add_case(Check::AtomicContent, is_valid, || format!("no write has produced the result of {read:?}"));
-        observed_versions.extend(version.map(|version| (version, read)));
+        observed_versions.extend(versions.into_iter().flatten().map(|version| (version, read)));
     }
     for (write, version) in register.writes.iter().zip(1..).filter(|(write, _)| !write.is_effect_possible()) {
         let read = observed_versions.get(&version);

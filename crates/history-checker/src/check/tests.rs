@@ -217,6 +217,21 @@ fn detects_corrupt_empty_and_unsent_content() {
 }
 
 #[test]
+fn detects_a_mixed_read_that_overlaps_no_overwrite_in_place() {
+    let create = |(path, start_ms, record_ids): (&str, i64, &[u64])| {
+        let outcome = Outcome::Content(Content::Parts(record_ids.into()));
+        let read = create_operation("austin-1", start_ms, path, Call::Read, outcome);
+        create_history(&[create_write("austin-0", 0, path, 1), create_write("austin-0", 10, path, 2), read], &[])
+    };
+    let path = "registers/austin-0.overwrite";
+    for record_ids in [&[1, 2][..], &[2]] {
+        assert_detected(Check::CloseToOpen, (path, 10, record_ids), (path, 20, record_ids), create);
+        assert_detected(Check::AtomicContent, (path, 10, record_ids), (path, 5, record_ids), create);
+        assert_detected(Check::AtomicContent, (path, 10, record_ids), (REGISTER, 10, record_ids), create);
+    }
+}
+
+#[test]
 fn detects_a_rename_that_shows_both_names_or_neither() {
     let create = |lookups: [Operation; 2]| {
         create_history(&[&[create_token_rename("austin-0", 0, 0)], &lookups[..]].concat(), &[])

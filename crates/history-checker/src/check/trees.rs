@@ -4,8 +4,8 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use super::{Check, History, Report};
 use crate::content::Content;
-use crate::event::{Entry, Microseconds, Outcome, SECOND, Tree};
-use crate::layout::{MOVED_DIRECTORY_COUNT, parse_moved_directory_index, split_path};
+use crate::event::{Entry, Microseconds, Outcome, SECOND, Tree, Workload};
+use crate::layout::{MOVED_DIRECTORY_COUNT, REPLACE_SUFFIX, parse_moved_directory_index, split_path};
 
 const CONVERGENCE_LIMIT: Microseconds = 30 * SECOND;
 
@@ -25,7 +25,9 @@ pub fn check_trees(history: &History, report: &mut Report) {
     }
     for operation in &history.operations {
         if let Outcome::Content(content) = &operation.outcome {
-            report.add_case(Check::AtomicContent, content.get_record_ids().is_some(), || format!("{operation:?}"));
+            let is_overwritten = operation.workload == Workload::Registers && !operation.path.ends_with(REPLACE_SUFFIX);
+            let is_valid = content.get_record_ids().is_some() || is_overwritten && operation.get_part_ids().is_some();
+            report.add_case(Check::AtomicContent, is_valid, || format!("{operation:?}"));
         }
     }
     check_convergence(history, report);
@@ -54,7 +56,7 @@ fn validate_tree(tree: &Tree) -> Result<(), String> {
     for entry in &tree.entries {
         let name_count = name_counts[&entry.inode];
         let expected_link_count = match &entry.content {
-            Some(Content::Corrupt(_)) => return Err(format!("corrupt content: {entry:?}")),
+            Some(Content::Parts(_) | Content::Corrupt(_)) => return Err(format!("corrupt content: {entry:?}")),
             Some(Content::Records(_)) => name_count,
             None if name_count > 1 => return Err(format!("a directory has {name_count} names: {entry:?}")),
             None => 2 + subdirectory_counts.get(entry.path.as_str()).unwrap_or(&0),

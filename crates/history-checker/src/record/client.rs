@@ -14,13 +14,12 @@ use rand::{RngExt, SeedableRng};
 use rand_pcg::Pcg64;
 
 use super::Mount;
-use crate::content::{decode_content, encode_record};
+use crate::content::{PAGE_LENGTH, decode_content, encode_record};
 use crate::event::{Call, Event, EventWriter, Microseconds, Operation, Outcome, Workload, get_site, get_time};
 use crate::layout::ROOT_DIRECTORY;
 
 /// Larger than any file of the workloads, so that one `read` returns a whole file.
 pub const READ_BUFFER_LENGTH: usize = 256 * 1024;
-const PAGE_LENGTH: usize = 4096;
 
 #[derive(Clone, Copy, PartialEq)]
 pub enum WriteMode {

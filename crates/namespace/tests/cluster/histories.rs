@@ -5,7 +5,9 @@ use std::time::Duration;
 
 use futures_util::future::{join, join_all};
 use pandofs_fsck::check_cluster;
-use pandofs_protocol::{AttributeChanges, ConflictKind, DirectoryEntry, Error, FileKind, FileTime, Inode, TimeUpdate};
+use pandofs_protocol::{
+    AttributeChanges, ConflictKind, DirectoryEntry, Error, FileKind, FileTime, Inode, Refusal, TimeUpdate,
+};
 use pandofs_runtime_sim::{Simulation, select_seeds};
 use pandofs_server::SimulatedCluster;
 use pandofs_transport::SiteId;
@@ -66,7 +68,14 @@ impl Actor<'_> {
         match (self.generate_below(20), entry) {
             (0..4, _) | (_, None) => session.create_file(target_parent, &target_name, &text).await.map(drop),
             (4..8, _) => session.make_directory(target_parent, &target_name).await.map(drop),
-            (8..11, Some(entry)) => session.write_file(entry.inode, &text).await.map(drop),
+            (8..11, Some(entry)) => {
+                let base = session.open_file(entry.inode).await?.content.version;
+                match session.commit(entry.inode, base, &text).await {
+                    Err(Refusal::Failed(error)) => Err(error),
+                    // Another session can have changed or deleted the file.
+                    Ok(_) | Err(Refusal::Fenced | Refusal::Deleted(_)) => Ok(()),
+                }
+            }
             (11..16, Some(entry)) => {
                 session.rename((parent, &to_text(&entry.name)), (target_parent, &target_name)).await
             }

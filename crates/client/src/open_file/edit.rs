@@ -256,8 +256,9 @@ impl File {
     /// Truncates and writes in one step, so that no version holds one without the other.
     pub async fn replace_content(&self, data: &[u8]) -> Result<(), Error> {
         self.client.wait_for_data(self.buffer.editor.wait_for_capacity()).await?;
-        self.run_edit(WHOLE_FILE, |edit| edit.set_size(0).and_then(|()| edit.write_bytes(Some(0), data).map(drop)))
-            .await
+        // The version is complete, so other sites need not keep its predecessor as they do for a rewrite.
+        let replace = || self.buffer.editor.set_size(0).and_then(|()| self.buffer.editor.stage_write(Some(0), data));
+        self.run_edit(WHOLE_FILE, |edit| edit.apply_change(EditKind::Write, replace)).await
     }
 
     async fn run_edit(

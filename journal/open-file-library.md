@@ -19,35 +19,55 @@ Only the chosen options were built, so the reasons against the others are argume
 | An open from the cache | It sends nothing. The lease covers the file until its watch is reported, 10 ms later. A recall of that lease starts the watch before it is acknowledged. | At first that recall only dropped the pages. The kernel then kept the old owner, and the experiment `new_owner` failed. |
 | A write-back while uploads fail | It is accepted, because the page is the only copy of its stores. | Refusing it bounds the memory, but loses the stores. |
 
-## Results
+## Outdated handles
 
-With the new `File` in place of the former one, 185 of 202 client tests passed in their only run. In that run, in virtual
-time, 64 clients that append to one log and sync completed at least half as many appends as 4, and none failed.
-Most of the 17 failures assert an order that only rebasing gives. These were defects:
+The kernel has one page cache for all handles of a file. So a lock that must show another site's version moves them all, and the
+writable ones become *outdated*. The first design refused their edits without a lock (`ESTALE`). On a mount, 13 cases that
+[release 0.3.0](remote-version-views.md) passes then failed: any viewer's lock made an idle editor lose its save.
 
-- An edit did not first save the edits that its client had made through a handle of a kept conflict copy.
-- A holder with one stored lock sent each further lock to the leader: 100 log writes instead of 3.
-- The release of a lock on a fenced file reported success.
-- A client that was paused while it waited for a delegation failed with `Unavailable`.
-- An open whose future was not polled blocked the other writers of its file.
+| Option | Result |
+|---|---|
+| Refuse the edit | Built first. It is safe, but the 13 cases fail. |
+| Let only the lock of a writable handle move the file | Not built. A viewer would read the older version under its lock, which 0.3.0 promises not to do. |
+| Apply the edit to the new version, and keep that as a copy | Not built. It loses nothing, but the editor's result blends two versions. |
+| Give the editor a buffer of its own | Not built. It would not read its own writes, and would wait for a delegation whose return needs the inode lock that its write holds. |
+| Move back at the last unlock | Not built. It is the simplest safe moment, but the viewer would see the file go back in time although nobody has written. |
+| **Move back at the edit** | Chosen. The 13 cases pass, two of them with `ESTALE` in place of `EIO` as the permitted error. |
 
-Each has a fix, but those tests were not run again.
+The move back is an ordinary change of base under the delegation, with one difficulty. During a cached write or a truncation, the
+kernel cannot write back dirty pages, and those have the bytes of the other version. Release 0.3.0 searched `/proc` for mappings. Now
+the edit is refused if the kernel has any page that can be dirty, and those pages are dropped at each unlock and `close` while a
+handle can move back. So `ESTALE` remains if a process reads without a lock, and still has the file open (`used_handle_refuses_save`).
+
+Two more rules replace `/proc`:
+
+- A buffer with an outdated handle has no attribute lease. The kernel then names the handle in a `GETATTR` before each `read` and
+  `SEEK_END`, which tells that its offsets refer to the new version.
+- That request cannot tell `read` from `SEEK_END`, so it does not make a lock holder current. It drops the pages instead, and a
+  `READ` follows if it was a read. `SEEK_END` holds the inode lock, so its drop times out, once for each handle.
+
+A write-back names only one of the mapped handles. So a store keeps the other site's version if any mappable handle was open at the
+move. In 0.3.0 only the named handle counted, which spares a conflict copy, but can drop a version that the storing process has not read.
+
+One wrong guess lost a version in `locked_seek_outside_pid_namespace`: the snapshot with which the mount masks a cached write counted as a
+read under the lock. It had been harmless while the verdict on an edit was taken before that snapshot.
+
+## Defects that the switch found
+
+| Symptom | Cause | Fix |
+|---|---|---|
+| A marker was saved before an earlier store to a stalled file | A store got its edit number at its write-back, after the marker's. | It gets the number of the file's last commit. With the number 0, a barrier could never end beside a busy mapping. A barrier also waits for a truncation that waits for data, because that blocks the write-backs. |
+| An evicted holder truncated a file under the next holder's lock | It released its lock by itself, and so had no lock to lose when it learnt of the eviction. | A release needs a confirmed delegation too. That costs a round trip if the last confirmation is older than 2 s. |
+| An equal save made an unrelated later append leave a conflict copy | The duty to keep the base passed to the next commit of any handle. | A handle stays outdated until a commit has really kept a base. |
+| A truncation failed on full disks | It waited for the failed uploads of the bytes that it removes. | It waits for no upload. |
+| Two handles of a kept conflict copy fenced each other | One edited under the delegation of its former inode. | The first edit after a change of inode waits for a confirmation. |
+| A paused client's edit failed with `Unavailable` | The pause counted as silence of the nodes. Repeating the call failed at once, in the refusal period that the first had started. | A pause of the client extends the deadline of a call that has no request id. |
+| After one recall, each lock cost a log write | Only reads and edits acquired the delegation. One that is granted soon after another client's lock grants no locks. | After 16 uncontended changes, the client asks for a new delegation. Each failure doubles that number, because a renewal drops the pages. In virtual time, 200 lock cycles then cost no log write, against 400. |
 
 ## Open points
 
-- **The rule for outdated handles refuses too much.** A viewer's lock moves an idle editor of the same mount to another
-  site's version, and the editor's save then gets `ESTALE`. Release 0.3.0 saves it as a second version. About 13 cases
-  expect that, such as `lock_of_reader_drops_remote_version` and `rereading_writers_of_one_site_fork`. Either replace them,
-  or change `Handles::permit_move` and `Handles::check_edit`. If the lock of a read-only handle moved the buffer only as
-  a read does, the editor could save, but the viewer would read the older version under its lock.
-- `cold_reader_gets_zeros_from_own_mount` and `two_truncations_wait_for_each_other` did not end in the first run on a
-  mount. The causes were not examined.
-- `locked_overwrite_splits_own_site`, `shared_sqlite_lock_leaves_conflict_copy` and `equal_save_forks_later_local_write`
-  leave a conflict copy. `truncation_fails_on_full_disk` gets `ENOSPC`, probably because a truncation to zero waits for the
-  failed uploads of the bytes that it removes. `write_precedes_mapped_stores` was not examined.
-- `revival_drops_mapping_claim` and `unsavable_file_fails_other_mappings` assert former mechanisms, and need replacements.
-- A store to a mapping on a host whose root is squashed still clears set-id bits (`set_id_bits_differ_after_edit`). A commit
-  keeps them by `CAP_FSETID`, and needs a flag for stores instead. `deleted_file_returns_beside_copy` is unchanged.
-- A process that only locks a file does not acquire the delegation again after a recall, so each lock costs a log write.
+- If two clients hold the delegations of a file and of its conflict copy when a user keeps that copy, the first is not told. Its
+  next edits are saved as a conflict copy, and it gets `EIO`. This follows from the code, and has no test.
+- A mount that is silent for more than 30 days [revives a file](bugs/open-files/k13-deleted-file-returns-after-lease.md) that its
+  own site has deleted. The site can no longer tell that from a remote delete, and keeps the data.
 - The mount's `hard` option and its restart have only their hooks: `ClientTimeouts` and `Client::set_holder_id`.
-- The client's tests, `Client::open_file` and `docs/client-library.md` still use the former `File`.

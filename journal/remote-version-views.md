@@ -1,5 +1,7 @@
 # Which version a writer edits after a remote write
 
+This is the design of release 0.3.0. [The present one](open-file-library.md#outdated-handles) keeps its outcomes with fewer rules.
+
 The handles of a file on one mount share a page cache. A lock or a reader must show another site's version, while an editor beside
 it still relies on the old one. Three rules for who may move whom each failed: at the time of the lock, an idle SQLite connection and an
 editor look alike, because both have read without a lock. They differ only in their next call, so the decision now waits for that.

@@ -12,8 +12,9 @@ Found by a model tester.
   is silent for longer still revives the file.
 - **Conflict copies.** A writer of a file with pinned copies can belong in one of them, so the log first omitted such files. It then had
   their last version, which missed the writers on an older one and those of a predecessor inode. It now has all inodes, the lineage and the
-  first version of each copy, and applies the rule of a live handle. A writer that belongs in a copy still gets a new file beside that.
+  first version of each copy, and applies the rule of a live handle. A writer that belongs in a copy got a new file beside that, until format 4
+  added the inodes of the copies, in which such a writer now continues.
 - **Test.** `deleted_file_returns_after_lease.py`, `deleted_file_with_copy_returns.py`, and `a_local_unlink_holds_until_the_purge_log_expires`,
   which also shows the return after 31 days. `deleted_newer_file_with_copy_returns.py`,
   `a_local_unlink_of_a_purged_file_holds_unless_the_writer_belongs_in_a_conflict_copy`.
-  A model tester showed the new file beside a copy with `deleted_file_returns_beside_copy.py`, which is expected to fail.
+  A model tester showed the new file beside a copy with `deleted_file_returns_beside_copy.py`.

@@ -4,7 +4,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use futures_util::FutureExt;
-use pandofs_protocol::{AccessLevel, Acquire, Acquisition, Call, FileGrant, FileReference, FileReport};
+use pandofs_protocol::{AccessLevel, Acquire, Acquisition, Call, Delegation, FileGrant, FileReference, FileReport};
 use pandofs_runtime::probe;
 
 use super::buffer::{Activity, ActivityGuard, Buffer, SharedTask};
@@ -131,6 +131,13 @@ impl Buffer {
         )
     }
 
+    /// Call when the buffer gets or can get edits. The leader evicts an idle holder after a short silence.
+    pub fn clear_idle_mark(self: &Rc<Self>) {
+        if self.lock_state().access.needs_confirmation() {
+            drop(self.start_confirmation());
+        }
+    }
+
     /// The buffer can lack `level` afterwards, if a recall has overtaken the grant.
     async fn acquire_delegation(
         self: &Rc<Self>,
@@ -157,6 +164,12 @@ impl Buffer {
                 }
                 // No other buffer has committed during the epoch, so the base is still the tip.
                 Some((grant, sent_at)) if epoch.is_some() => return self.accept_grant(&grant, sent_at),
+                // A conflict copy can have taken over an epoch that is older than the last one of the former inode.
+                Some((FileGrant { delegation: Some(Delegation { epoch, .. }), .. }, _))
+                    if self.lock_state().access.has_ended(epoch) =>
+                {
+                    self.client.return_unused_epoch(self.get_inode(), self.id, epoch).await
+                }
                 Some((grant, sent_at)) => match self.adopt_versions(&grant, change_count, None).await {
                     Ok(true) => return self.accept_grant(&grant, sent_at),
                     Ok(false) => probe!("client.grant_outdated"),

@@ -176,9 +176,7 @@ impl Client {
         for buffer in table.idle_ids.take().into_iter().filter_map(|id| table.get_buffer(id)) {
             let Some(epoch) = buffer.get_epoch().filter(|_| !buffer.is_committing.get()) else { continue };
             if buffer.needs_delegation() {
-                if buffer.lock_state().access.needs_confirmation() {
-                    drop(buffer.start_confirmation());
-                }
+                buffer.clear_idle_mark();
             } else if buffer.has_cache() && buffer.lock_state().handles.has_reader() {
                 self.get_runtime().spawn(async move { buffer.return_delegation(epoch).await.unwrap_or_default() });
             } else {

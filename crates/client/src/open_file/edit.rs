@@ -177,13 +177,10 @@ impl File {
         state.check_not_fenced()?;
         change()?;
         state.record_edit(Some(self.id), user, kind, keeps_base, buffer.shared.counter.create_stamp(buffer.get_time()));
-        let needs_confirmation = state.access.needs_confirmation();
         drop(state);
         buffer.get_table().dirty_ids.borrow_mut().insert(buffer.id);
         buffer.start_commit_timer();
-        if needs_confirmation {
-            drop(buffer.start_confirmation());
-        }
+        buffer.clear_idle_mark();
         if buffer.editor.get_dirty_bytes() >= COMMIT_INTERVAL_BYTES
             && buffer.is_savable()
             && !buffer.has_activity(|activity| activity == Activity::BackgroundCommit)

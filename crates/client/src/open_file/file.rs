@@ -61,6 +61,7 @@ impl File {
         if is_mappable {
             self.record_event(HandleEvent::DeclaredMappable);
             table.mappable_ids.borrow_mut().insert(buffer.id);
+            buffer.clear_idle_mark();
         }
         buffer.ensure_watch();
         if self.is_readable() && self.get_level() < self.get_page_level() {

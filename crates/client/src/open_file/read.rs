@@ -31,6 +31,9 @@ impl File {
         loop {
             let level = self.get_page_level();
             let _guards = (buffer.start_activity(Activity::Fill(level)), buffer.wait_for_level(&caller, level).await?);
+            if level == Level::Map {
+                buffer.clear_idle_mark();
+            }
             let generation = self.get_generation();
             self.record_read(caller.client.thread)?;
             // The chunks that an abandoned read has requested still reach the chunk cache.

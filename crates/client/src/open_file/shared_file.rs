@@ -79,7 +79,9 @@ impl SharedFile {
     pub fn try_read(&self, offset: u64, length: usize, fills_pages: bool, _now: Duration) -> Option<Bytes> {
         let state = self.buffer.state.lock();
         let level = if fills_pages { state.get_page_level() } else { Level::None };
-        let is_ready = self.is_readable && state.can_serve(level) && !state.handles.is_outdated(self.handle);
+        let is_idle = level == Level::Map && state.access.needs_confirmation();
+        let is_ready =
+            self.is_readable && state.can_serve(level) && !is_idle && !state.handles.is_outdated(self.handle);
         is_ready.then(|| self.buffer.content.try_read(offset, length))?
     }
 

@@ -109,6 +109,27 @@ fn a_silent_holder_of_a_mapping_delays_readers_once_and_keeps_its_stores() {
 }
 
 #[test]
+fn a_mapping_that_is_used_after_its_close_is_not_evicted_as_idle() {
+    run_test(3, async |fixture| {
+        let ((process, client), other) = (fixture.create_pausable_client(), fixture.create_client(AUSTIN));
+        other.write_file(b"f", b"00").await.unwrap();
+        let mapping = map_file(&client).await;
+        mapping.file.write_at(0, b"1").await.unwrap();
+        mapping.file.close_descriptor(LOCK.owner).await.unwrap();
+        mapping.store_byte(0, b'2').await.unwrap();
+        fixture.sleep(SECOND / 10).await;
+        process.pause();
+        let write = async {
+            let file = open_path(&other, "f", OpenOptions::WRITE).await;
+            file.write_at(1, b"3").await.and(file.close().await).unwrap();
+        };
+        join(write, async { (fixture.sleep(3 * SECOND).await, process.resume()) }).await;
+        mapping.sync_mapping().await.unwrap();
+        assert_eq!(other.read_file(b"f").await.unwrap(), "23");
+    });
+}
+
+#[test]
 fn an_evicted_mapping_is_fenced_only_if_it_has_unsaved_stores_and_the_file_has_changed() {
     for (has_store, has_changed) in [(true, true), (true, false), (false, true)] {
         run_test(4, async |fixture| {

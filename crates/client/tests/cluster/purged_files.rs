@@ -155,3 +155,28 @@ fn a_local_unlink_of_a_purged_file_holds_unless_the_writer_belongs_in_a_conflict
         });
     }
 }
+
+#[test]
+fn a_holder_that_outlasts_the_record_of_its_file_continues_in_its_conflict_copy() {
+    run_test(6, async |fixture| {
+        let ((process, client), other) = (fixture.create_pausable_client(), fixture.create_client(AUSTIN));
+        other.write_file(b"f", b"0").await.unwrap();
+        fixture.cluster.wait_for_replication().await;
+        fixture.cluster.simulation.cut_link(AUSTIN, MUNICH);
+        let file = open_path(&client, "f", OpenOptions::WRITE).await;
+        append_and_sync(&file, "1").await;
+        process.pause();
+        fixture.sleep(Duration::from_secs(1)).await;
+        fixture.create_client(MUNICH).write_file(b"f", b"remote").await.unwrap();
+        fixture.cluster.simulation.heal_network();
+        fixture.cluster.wait_for_replication().await;
+        other.remove_file(Inode::ROOT, b"f").await.unwrap();
+        fixture.sleep(HANDLE_LEASE_TIME + Duration::from_secs(20)).await;
+        assert_eq!(other.get_statistics().await.unwrap().tombstone_count, 0);
+        process.resume();
+        let save = other.get_runtime().run_with_timeout(Duration::from_secs(10), append_and_sync(&file, "2"));
+        save.await.unwrap();
+        let files = fixture.read_converged_files("").await;
+        assert!(matches!(&files[..], [(_, content)] if content == "012"), "{files:?}");
+    });
+}

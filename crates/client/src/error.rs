@@ -16,14 +16,12 @@ pub enum Error {
     Unavailable { shard: ShardId },
     #[error("{shard} did not reply before the timeout; the call may have taken effect, or may do so later")]
     OutcomeUnknown { shard: ShardId },
-    #[error("other writers or chunk collections overtook the commit until the timeout; the call had no effect")]
+    #[error(
+        "other clients or chunk collections blocked or overtook the call until the timeout; the call had no effect"
+    )]
     Contended,
     #[error("the handle has not read the version that another handle of this client is using; the call had no effect")]
     OtherVersionInUse,
-    #[error(
-        "the handle has neither a lock nor has it read the version of another site that it shows; open the file again"
-    )]
-    OutdatedHandle,
     #[error("another client has taken over the file before this one had saved its edits; open the file again")]
     Fenced,
     #[error("the call was cancelled, and had no effect")]

@@ -2,7 +2,6 @@
 
 use bytes::Bytes;
 use fuser::{Errno, FallocateFlags, FileHandle, FopenFlags, INodeNo, OpenFlags, WriteFlags};
-use pandofs_client::open_file::File;
 use pandofs_client::{Capabilities, Credentials, Inode, ThreadId};
 use pandofs_vfs::{Allocation, Caller, Handle, HandleId, WriteRequest};
 use std::rc::Rc;
@@ -29,9 +28,6 @@ pub(crate) struct Write {
 impl Context {
     /// Like [`Self::resolve_node`], for a request that can come through a descriptor without naming its handle.
     pub async fn resolve_open_node(&self, node: INodeNo) -> Result<Inode, Failure> {
-        if crate::is_legacy() {
-            return self.resolve_legacy_node(node).await;
-        }
         if let Some(handle) = self.mount.vfs.find_handle(node.0) {
             handle.get_file().update_inode().await?;
         }
@@ -64,16 +60,13 @@ impl Context {
     }
 
     pub async fn open_file(self, node: INodeNo, flags: OpenFlags) -> Result<Registration, Failure> {
-        if crate::is_legacy() {
-            return self.open_legacy_file(node, flags).await;
-        }
         if let Some(registration) = self.serve_control_open() {
             return Ok(registration);
         }
         let (inode, options) = (self.resolve_node(node), to_open_flags(flags).get_open_options());
         let file = match is_plain_read(flags) {
-            true => self.read_as_caller(async |client| File::open(client, inode, options).await).await?,
-            false => File::open(&self.client, inode, options).await?,
+            true => self.read_as_caller(async |client| client.open_file(inode, options).await).await?,
+            false => self.client.open_file(inode, options).await?,
         };
         let handle = self.mount.vfs.attach_opened_file(self.thread_id, node.0, file, to_open_flags(flags)).await?;
         Ok(self.register_handle(handle))

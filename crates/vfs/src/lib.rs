@@ -8,7 +8,7 @@
 //! | Rule | What the mount does |
 //! |---|---|
 //! | K1 | It takes the inode lock before a delegation is returned, so that no `write` or truncation is cut in two. |
-//! | K2 | To drop pages, it suspends fills and edits, and invalidates around the pages that waiting requests keep locked. |
+//! | K2 | To drop pages, it suspends fills and edits, and invalidates around the pages that waiting requests keep locked. It fails a read-ahead that keeps further pages locked. |
 //! | K3 | It waits for the write-backs in flight, which an invalidation does not do on older kernels. |
 //! | K4 | To collect stores, it starts the write-backs and applies K3. |
 //! | K5 | After a change of size that the kernel does not apply itself, it sends the size until it reads it back. Attribute replies, locks and short fills wait for that. |
@@ -18,6 +18,7 @@
 //! | K9 | It keeps readers from seeing the padding of a last page as data: see `state::size` and `state::readers`. |
 //! | K11 | It applies K5 as soon as another mount has changed an open file, because some calls use the kernel's size and owner without a request. |
 //! | K15 | It runs only one call at a time that unmaps or cleans the pages of a mappable node, and sends no attributes meanwhile. Before Linux 6.2, a page that is cleaned while it is being unmapped can lose stores. |
+//! | K16 | Before another mount's commit, it lets the running `read` calls finish for up to 20 ms, and holds back new ones. |
 //!
 //! `state` holds the pure state machines, `node` drives those of one open node, and `requests` has the entry points.
 

@@ -4,13 +4,13 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use futures_util::FutureExt;
-use pandofs_protocol::{AccessLevel, Acquire, Acquisition, Call, FileGrant, FileReference, FileReport};
+use pandofs_protocol::{AccessLevel, Acquire, Acquisition, Call, Delegation, FileGrant, FileReference, FileReport};
 use pandofs_runtime::probe;
 
 use super::buffer::{Activity, ActivityGuard, Buffer, SharedTask};
 use super::state::{AccessEvent, Level};
-use crate::connection::{ATTEMPT_TIMEOUT, CALL_TIMEOUT};
 use crate::error::expect_reply;
+use crate::rpc::connection::CALL_TIMEOUT;
 use crate::{AccessMask, Client, Error};
 
 /// The user of a call on an open file, and the access of their handle.
@@ -48,16 +48,7 @@ impl Caller {
         session.start_watch(client, request.file.buffer);
         let error = loop {
             let sent_at = runtime.get_monotonic_time();
-            let reply = match client.send_call(Call::Acquire(request)).await {
-                // This client has been paused, so the timeout tells nothing about the nodes.
-                Err(Error::Unavailable { .. })
-                    if runtime.get_monotonic_time() > sent_at + CALL_TIMEOUT + 2 * ATTEMPT_TIMEOUT =>
-                {
-                    continue;
-                }
-                result => result?,
-            };
-            match expect_reply!(reply, Acquisition)? {
+            match expect_reply!(client.send_call(Call::Acquire(request)).await?, Acquisition)? {
                 Acquisition::Granted(grant) => return Ok(Some((*grant, sent_at))),
                 Acquisition::Fenced => return Ok(None),
                 Acquisition::Queued { .. } if !is_awaited() => break Error::Cancelled,
@@ -106,14 +97,19 @@ impl Buffer {
 
     /// Joins the running acquisition, which can be for a lower level, or starts one.
     pub fn start_acquisition(self: &Rc<Self>, caller: &Caller, level: Level) -> SharedTask {
+        self.start_acquisition_task(caller, level, true)
+    }
+
+    /// Unless `may_queue` is set, it obtains a delegation only if that is free.
+    pub fn start_acquisition_task(self: &Rc<Self>, caller: &Caller, level: Level, may_queue: bool) -> SharedTask {
         let index = usize::from(level >= Level::Write);
         let create_task = || {
             let (buffer, caller, activity) = (self.clone(), caller.clone(), self.start_activity(Activity::Other));
             let task = self.client.run_detached(async move {
                 let result = match level {
                     Level::None | Level::Read => buffer.fetch_version(&caller, AccessLevel::Read, None).await,
-                    Level::Write => buffer.acquire_delegation(&caller, AccessLevel::Write).await,
-                    Level::Map => buffer.acquire_delegation(&caller, AccessLevel::Map).await,
+                    Level::Write => buffer.acquire_delegation(&caller, AccessLevel::Write, may_queue).await,
+                    Level::Map => buffer.acquire_delegation(&caller, AccessLevel::Map, may_queue).await,
                 };
                 drop((buffer.acquisitions[index].take(), activity));
                 result
@@ -135,8 +131,20 @@ impl Buffer {
         )
     }
 
+    /// Call when the buffer gets or can get edits. The leader evicts an idle holder after a short silence.
+    pub fn clear_idle_mark(self: &Rc<Self>) {
+        if self.lock_state().access.needs_confirmation() {
+            drop(self.start_confirmation());
+        }
+    }
+
     /// The buffer can lack `level` afterwards, if a recall has overtaken the grant.
-    async fn acquire_delegation(self: &Rc<Self>, caller: &Caller, level: AccessLevel) -> Result<(), Error> {
+    async fn acquire_delegation(
+        self: &Rc<Self>,
+        caller: &Caller,
+        level: AccessLevel,
+        may_queue: bool,
+    ) -> Result<(), Error> {
         let is_awaited = || {
             self.is_savable()
                 || self.has_activity(|activity| matches!(activity, Activity::Waiter(Level::Write | Level::Map)))
@@ -146,7 +154,8 @@ impl Buffer {
             self.check_not_fenced()?;
             let (epoch, change_count) = (self.get_epoch(), self.base_change_count.get());
             let lock_holder = self.get_locks().get_registration().map(|registration| registration.holder);
-            let request = Acquire { epoch, lock_holder, ..caller.create_request(self.get_reference(), level) };
+            let request =
+                Acquire { epoch, lock_holder, may_queue, ..caller.create_request(self.get_reference(), level) };
             match caller.wait_for_grant(request, is_awaited).await.inspect_err(|&error| self.observe_error(error))? {
                 _ if self.get_epoch() != epoch => return Ok(()),
                 None => {
@@ -155,6 +164,12 @@ impl Buffer {
                 }
                 // No other buffer has committed during the epoch, so the base is still the tip.
                 Some((grant, sent_at)) if epoch.is_some() => return self.accept_grant(&grant, sent_at),
+                // A conflict copy can have taken over an epoch that is older than the last one of the former inode.
+                Some((FileGrant { delegation: Some(Delegation { epoch, .. }), .. }, _))
+                    if self.lock_state().access.has_ended(epoch) =>
+                {
+                    self.client.return_unused_epoch(self.get_inode(), self.id, epoch).await
+                }
                 Some((grant, sent_at)) => match self.adopt_versions(&grant, change_count, None).await {
                     Ok(true) => return self.accept_grant(&grant, sent_at),
                     Ok(false) => probe!("client.grant_outdated"),

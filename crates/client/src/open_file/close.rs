@@ -41,6 +41,7 @@ impl File {
         if saved.is_err() {
             self.record_event(HandleEvent::Abandoned(last_number));
         }
+        self.buffer.prepare_restoration().await;
         released.and(saved)
     }
 
@@ -125,6 +126,7 @@ impl Buffer {
         state.handles.remove_handle(id);
         let has_writer = state.handles.count_writers() > 0;
         drop(state);
+        self.prune_former_bases();
         if !has_writer {
             self.start_discard();
         }
@@ -174,9 +176,7 @@ impl Client {
         for buffer in table.idle_ids.take().into_iter().filter_map(|id| table.get_buffer(id)) {
             let Some(epoch) = buffer.get_epoch().filter(|_| !buffer.is_committing.get()) else { continue };
             if buffer.needs_delegation() {
-                if buffer.lock_state().access.needs_confirmation() {
-                    drop(buffer.start_confirmation());
-                }
+                buffer.clear_idle_mark();
             } else if buffer.has_cache() && buffer.lock_state().handles.has_reader() {
                 self.get_runtime().spawn(async move { buffer.return_delegation(epoch).await.unwrap_or_default() });
             } else {

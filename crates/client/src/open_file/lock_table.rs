@@ -8,8 +8,8 @@ use pandofs_protocol::LockRegistration;
 use tokio::sync::{Mutex, Notify};
 
 use super::buffer::Buffer;
+use super::lock_set::LockSet;
 use super::state::HandleId;
-use crate::lock_set::LockSet;
 use crate::{FileLock, Inode, LockOwner, LockRange, NamespaceError};
 
 /// Shared by the buffers of one inode, because the locks of an owner do not depend on the version that its handle reads.
@@ -22,6 +22,10 @@ pub(super) struct LockGroup {
     handle_locks: RefCell<BTreeMap<HandleId, LockSet>>,
     /// Whether `held` has changed under a delegation, and so can differ from the set that the leader stores.
     pub has_local_changes: Cell<bool>,
+    /// The changes that the leader has granted since the last conflict or request for the delegation.
+    pub granted_call_count: Cell<u64>,
+    /// The number of those requests since this client last granted a lock itself.
+    pub authority_request_count: Cell<u32>,
     /// Set while the leader stores locks of this client.
     registration: Cell<Option<LockRegistration>>,
     /// The files to which the buffers have moved during `registration`, oldest first.

@@ -17,8 +17,8 @@ use super::acquisition::Caller;
 use super::buffer::{Activity, Buffer};
 use super::lock_table::LockGroup;
 use super::state::{HandleId, Mover};
-use crate::connection::CALL_TIMEOUT;
 use crate::error::expect_reply;
+use crate::rpc::connection::CALL_TIMEOUT;
 use crate::{Error, FileLock, Inode, LockOwner, LockRange, NamespaceError};
 
 /// Removes a [`LockWait`] from the leader's queue when it is dropped.
@@ -177,7 +177,9 @@ impl File {
         if !self.find_lock_group().await?.get_held_locks().has_owner(owner) {
             return Ok(());
         }
-        self.start_unlock(move |_| vec![(owner, range)]).await
+        self.start_unlock(move |_| vec![(owner, range)]).await?;
+        self.buffer.prepare_restoration().await;
+        Ok(())
     }
 
     /// Releases all locks of `owner`, whichever handle took them, as closing any descriptor of a file does.
@@ -281,6 +283,7 @@ impl Buffer {
             self.commit_or_fence(&caller.client).await?;
         }
         self.check_not_fenced()?;
+        self.regain_lock_authority(caller).await;
         if !self.change_locks(&caller.client, false, |locks| locks.insert_lock(lock)).await? {
             return Ok(false);
         }

@@ -19,6 +19,12 @@ pub trait PageCache {
     /// `None` means that the cache has given up, or needs no lock.
     fn lock_inode(&self) -> LocalBoxFuture<'_, Option<InodeLock>>;
 
+    /// Precedes the loss of [`Level::Read`](super::Level::Read). The cache may briefly let the reads that have started finish on
+    /// their version. The client serves all calls on the file meanwhile.
+    fn wait_for_reads(&self) -> LocalBoxFuture<'_, ()> {
+        Box::pin(async {})
+    }
+
     /// Returns once no page in `range` has data, and the client has the stores to those pages. The client serves only
     /// write-backs of the file meanwhile, so this must not wait for a page that a waiting read keeps locked.
     fn drop_pages(&self, range: Range<u64>) -> LocalBoxFuture<'_, ()>;
@@ -26,6 +32,9 @@ pub trait PageCache {
     /// Returns once the client has all earlier stores to mappings. It drops no page. It must return at once if a call
     /// that waits for the client, such as a truncation, blocks the write-backs.
     fn collect_stores(&self) -> LocalBoxFuture<'_, ()>;
+
+    /// Whether the cache has pages that can have become dirty without a call.
+    fn may_have_stores(&self) -> bool;
 
     /// The file has just moved to another version, after [`Self::drop_pages`]. No read of that version has been served.
     fn record_replacement(&self, old_size: u64, new_size: u64);

@@ -52,7 +52,7 @@ impl Client {
         let uploading = RefCell::new(buffers.to_vec());
         let start_flush = |buffer| {
             let (buffer, uploading): (&Rc<Buffer>, _) = (buffer, &uploading);
-            let batch = buffer.lock_state().start_commit();
+            let batch = buffer.start_commit();
             let flush = batch.map(|batch| (batch, buffer.editor.flush()));
             async move {
                 let result = match flush {
@@ -155,6 +155,7 @@ impl Member {
         if let Some((attributes, manifest)) = attributes.zip(manifest) {
             probe!("client.open_file_revived" if commit.version.as_ref().is_some_and(|version| version.target != CommitTarget::File));
             buffer.follow_inode(attributes);
+            buffer.origin.is_delegation_unverified.set(false);
             let shown = buffer.shared.get_attributes();
             let mut state = buffer.lock_state();
             state.finish_commit(attributes, manifest == buffer.editor.get_base());
@@ -211,6 +212,7 @@ impl Member {
             // The parent for a revival has just been deleted.
             None | Some(Refusal::Failed(NamespaceError::NotFound)) => {}
             Some(Refusal::Fenced) => buffer.lose_delegation(),
+            Some(Refusal::Deleted(copy)) if !copy.is_deleted => buffer.continue_in_copy(copy),
             Some(Refusal::Deleted(location)) if !location.is_local_unlink => {}
             Some(Refusal::Deleted(_)) => buffer.lock_state().set_linkage(Linkage::Private),
             Some(Refusal::Failed(NamespaceError::StaleInode)) if is_unlinked => {
@@ -289,11 +291,16 @@ impl Buffer {
             target: CommitTarget::File,
             keeps_base: batch.keeps_base,
             is_rewrite: batch.is_rewrite,
+            has_only_stores: !batch.shows_times,
             lock_holder: self.get_locks().get_registration(),
             atime: batch.atime,
             ctime: TimeUpdate::At(batch.ctime),
             is_mtime_explicit: batch.is_mtime_explicit,
         })
+    }
+
+    pub fn start_commit(&self) -> Option<EditBatch> {
+        self.lock_state().start_commit(self.shared.counter.allocate_number())
     }
 
     pub fn record_failure(&self, error: Error) {

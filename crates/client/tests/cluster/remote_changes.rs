@@ -6,7 +6,7 @@ use pandofs_client::{Inode, OpenOptions};
 use crate::fixture::{AUSTIN, MUNICH, generate_content, open_path, read_whole_file, rename_path, run_test};
 use crate::revival::{LOCK, append_and_sync};
 
-fn sort_contents(files: Vec<(String, Bytes)>) -> Vec<Bytes> {
+pub fn sort_contents(files: Vec<(String, Bytes)>) -> Vec<Bytes> {
     let mut contents: Vec<_> = files.into_iter().map(|(_, content)| content).collect();
     contents.sort();
     contents
@@ -155,8 +155,9 @@ fn the_writers_of_a_site_stay_on_one_version_when_a_lock_holder_keeps_an_unread_
             fixture.cluster.wait_for_replication().await;
             let appender = open_path(&fixture.create_client(AUSTIN), "f", OpenOptions::WRITE).await;
             editor.try_lock(LOCK).await.unwrap();
-            editor.write_at(0, b"E").await.unwrap();
-            appender.append(b"+").await.unwrap();
+            for is_append in [is_append_first, !is_append_first] {
+                if is_append { appender.append(b"+").await } else { editor.write_at(0, b"E").await }.unwrap();
+            }
             for file in if is_append_first { [&appender, &editor] } else { [&editor, &appender] } {
                 file.sync().await.unwrap();
             }

@@ -96,7 +96,12 @@ fn create_fault_history(kind: FaultKind, operation: Operation) -> History {
 #[track_caller]
 fn assert_detected<Input>(check: Check, valid_input: Input, invalid_input: Input, create: impl Fn(Input) -> History) {
     let report = check_history(&create(valid_input));
-    assert_eq!(report.get_counts(check).1, 0, "the valid history was refused:\n{report}");
+    assert_eq!(
+        report.get_counts(check).1,
+        0,
+        "the valid history was refused:\n{}",
+        report.format_results(&CheckOptions::default())
+    );
     let report = check_history(&create(invalid_input));
     assert!(report.get_counts(check).1 > 0, "the invalid history was accepted:\n{report}");
 }
@@ -208,6 +213,21 @@ fn detects_corrupt_empty_and_unsent_content() {
         assert_detected(Check::AtomicContent, Content::Records(vec![0]), content, |content| {
             create_history(&[create_operation("munich-0", 0, REGISTER, Call::Read, Outcome::Content(content))], &[])
         });
+    }
+}
+
+#[test]
+fn detects_a_mixed_read_that_overlaps_no_overwrite_in_place() {
+    let create = |(path, start_ms, record_ids): (&str, i64, &[u64])| {
+        let outcome = Outcome::Content(Content::Parts(record_ids.into()));
+        let read = create_operation("austin-1", start_ms, path, Call::Read, outcome);
+        create_history(&[create_write("austin-0", 0, path, 1), create_write("austin-0", 10, path, 2), read], &[])
+    };
+    let path = "registers/austin-0.overwrite";
+    for record_ids in [&[1, 2][..], &[2]] {
+        assert_detected(Check::CloseToOpen, (path, 10, record_ids), (path, 20, record_ids), create);
+        assert_detected(Check::AtomicContent, (path, 10, record_ids), (path, 5, record_ids), create);
+        assert_detected(Check::AtomicContent, (path, 10, record_ids), (REGISTER, 10, record_ids), create);
     }
 }
 

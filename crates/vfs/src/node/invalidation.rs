@@ -11,6 +11,7 @@ use super::{Node, run_until};
 use crate::HandleId;
 use crate::state::pages::{ALL_PAGES, Activity, PageEvent};
 use crate::state::readers::ReaderEvent;
+use crate::state::turns::TurnEvent;
 
 const MAX_PROBE_BYTES: u64 = 1 << 30;
 /// A probe that has found a write-back waits for the inode lock, which a waiting request can hold. A later one finds none.
@@ -18,6 +19,8 @@ const FIRST_PROBE_INTERVAL: Duration = Duration::from_millis(2);
 const MAX_PROBE_INTERVAL: Duration = Duration::from_secs(1);
 /// A call on the pages of a waiting cached write that takes longer has reached the page that the write keeps locked.
 const WRITTEN_PAGE_TIMEOUT: Duration = Duration::from_millis(250);
+/// A call that takes longer beside a long fill can have reached a further page of that read-ahead.
+const READ_AHEAD_TIMEOUT: Duration = Duration::from_millis(10);
 
 impl Node {
     pub(super) fn align_range(&self, range: Range<u64>) -> Range<u64> {
@@ -47,10 +50,21 @@ impl Node {
                 }
             } else if !range.is_empty() {
                 let lock = self.wait_until(|state| state.pages.find_locked_pages(&range).is_some());
-                if run_until(call(range.clone()), lock).await.is_none() {
+                let interruption = run_until(lock, self.refuse_read_ahead(range.end));
+                if run_until(call(range.clone()), interruption).await.is_none() {
                     remaining_ranges.push(range);
                 }
             }
+        }
+    }
+
+    /// Fails the fills behind which pages before `end` can be locked, so that the kernel sends the requests for those. It
+    /// reports no error of a read-ahead, and asks again for each page that it needs. Never completes.
+    async fn refuse_read_ahead(&self, end: u64) {
+        loop {
+            self.wait_until(|state| state.pages.may_have_unsent_fill(end)).await;
+            self.get_runtime().sleep(READ_AHEAD_TIMEOUT).await;
+            self.apply_page_event(PageEvent::ReadAheadRefused);
         }
     }
 
@@ -82,6 +96,7 @@ impl Node {
             self.invalidate_range(range.clone()).await;
             if range == ALL_PAGES {
                 self.apply_page_event(PageEvent::AllDropped);
+                self.apply_turn_event(TurnEvent::AllDropped);
             }
         }
         if self.find_file_size().is_some_and(|size| size < range.end) {

@@ -4,6 +4,7 @@ pub mod edits;
 mod fills;
 mod invalidation;
 mod page_cache;
+mod running_reads;
 mod size_updates;
 mod write_backs;
 
@@ -23,7 +24,9 @@ use crate::state::NodeState;
 use crate::state::node_table::{NodeTable, SentSize};
 use crate::state::pages::{Activity, PageEvent};
 use crate::state::readers::ReaderEvent;
+use crate::state::running_reads::ReadEvent;
 use crate::state::size::SizeEvent;
+use crate::state::turns::TurnEvent;
 use crate::{Error, Handle, HandleId, Kernel, KernelFeatures, NodeId};
 
 /// What the nodes of a mount share.
@@ -197,6 +200,12 @@ impl Node {
         self.state.borrow()
     }
 
+    /// Call for a request that is no part of an edit or of a running `read`. The earlier calls of `thread` have returned.
+    pub fn record_new_call(&self, thread: u32) {
+        self.apply_size_event(SizeEvent::RequestArrived { thread });
+        self.apply_read_event(ReadEvent::Ended { thread });
+    }
+
     pub fn apply_size_event(&self, event: SizeEvent) {
         self.state.borrow_mut().size.handle_event(event);
         self.changed.notify_waiters();
@@ -205,6 +214,10 @@ impl Node {
     fn apply_page_event(&self, event: PageEvent) {
         self.state.borrow_mut().pages.handle_event(event);
         self.changed.notify_waiters();
+    }
+
+    fn apply_turn_event(&self, event: TurnEvent) {
+        self.state.borrow_mut().turns.handle_event(event, self.get_time());
     }
 
     fn apply_reader_event(&self, event: ReaderEvent) {

@@ -4,8 +4,10 @@ pub mod handle_id;
 pub mod node_table;
 pub mod pages;
 pub mod readers;
+pub mod running_reads;
 pub mod size;
 pub mod stale_bytes;
+pub mod turns;
 
 /// The id of a thread outside the mount's PID namespace, and of the kernel itself.
 pub const UNKNOWN_THREAD: u32 = 0;
@@ -15,7 +17,9 @@ pub const UNKNOWN_THREAD: u32 = 0;
 pub struct NodeState {
     pub pages: pages::PageState,
     pub readers: readers::Readers,
+    pub running_reads: running_reads::RunningReads,
     pub size: size::SizeState,
+    pub turns: turns::Turns,
 }
 
 const _: () = {

@@ -20,6 +20,12 @@ const PROBE_CONCURRENCY: usize = 32;
 /// The chunk servers poll for the site map, so their copies lag.
 const MAP_PROPAGATION_TIME: Duration = Duration::from_secs(2);
 
+#[derive(Clone, Copy, Debug, Default)]
+pub struct ContentUsage {
+    pub held_bytes: u64,
+    pub missing_bytes: u64,
+}
+
 impl ChunkClient {
     /// Whether `manifest` refers to a chunk or page that none of `survivors` holds durably. Such a site has it on a
     /// quorum of replicas, so it lacks the chunk if all its nodes say so, except for fewer than a quorum. Fails with
@@ -49,9 +55,10 @@ impl ChunkClient {
         Ok(false)
     }
 
-    /// Whether this site certainly lacks more than `byte_count` bytes of `manifests`. It stores nothing.
-    pub async fn is_shortfall_above(&self, manifests: &[Manifest], byte_count: u64) -> bool {
-        let (replicas, mut missing_chunks, mut missing_bytes) = (&self.replicas, BTreeSet::new(), 0);
+    /// How much of `manifest` this site holds and certainly lacks. It omits `counted_chunks`, adds the held ones to them, and stores
+    /// nothing.
+    pub async fn measure_content(&self, manifest: &Manifest, counted_chunks: &mut BTreeSet<ChunkId>) -> ContentUsage {
+        let (replicas, mut missing_chunks, mut usage) = (&self.replicas, BTreeSet::new(), ContentUsage::default());
         let probe_subtree = async |Subtree { chunk, height }| {
             let is_absent = replicas.is_chunk_absent(chunk, &[replicas.site], QUORUM - 1).await == Ok(true);
             let page = match height {
@@ -62,18 +69,22 @@ impl ChunkClient {
                 _ => replicas.read_local(chunk, chunk.get_full_range()).await,
             };
             let children = page.and_then(|page| decode_page(&page, height).ok()).map(|each| list_subtrees(&each));
-            (is_absent.then_some(chunk), children.unwrap_or_default())
+            (chunk, is_absent, children.unwrap_or_default())
         };
-        let mut pending = Vec::from_iter(manifests.iter().flat_map(|manifest| list_subtrees(manifest.get_root())));
-        while !pending.is_empty() && missing_bytes <= byte_count {
-            let batch = pending.split_off(pending.len().saturating_sub(PROBE_CONCURRENCY));
-            for (missing_chunk, children) in join_all(batch.into_iter().map(probe_subtree)).await {
-                let new_chunk = missing_chunk.filter(|&chunk| missing_chunks.insert(chunk));
-                missing_bytes += new_chunk.map_or(0, |chunk| u64::from(chunk.length));
+        let mut pending = list_subtrees(manifest.get_root());
+        while !pending.is_empty() {
+            let mut batch = pending.split_off(pending.len().saturating_sub(PROBE_CONCURRENCY));
+            batch.retain(|subtree| subtree.height > 0 || !counted_chunks.contains(&subtree.chunk));
+            for (chunk, is_absent, children) in join_all(batch.into_iter().map(probe_subtree)).await {
+                if is_absent && missing_chunks.insert(chunk) {
+                    usage.missing_bytes += u64::from(chunk.length);
+                } else if !is_absent && counted_chunks.insert(chunk) {
+                    usage.held_bytes += u64::from(chunk.length);
+                }
                 pending.extend(children);
             }
         }
-        missing_bytes > byte_count
+        usage
     }
 }
 

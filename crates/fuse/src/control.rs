@@ -106,7 +106,7 @@ impl MountControl {
         &self,
         site_names: Vec<String>,
         timeout: Duration,
-    ) -> io::Result<Result<(), ReplicationError>> {
+    ) -> io::Result<Result<Vec<(String, bool)>, ReplicationError>> {
         self.run_command(&Command::WaitForReplication { site_names, timeout })
     }
 
@@ -254,7 +254,11 @@ impl Context {
         Ok(reply)
     }
 
-    async fn wait_for_replication(&self, site_names: &[String], timeout: Duration) -> Result<(), ReplicationError> {
+    async fn wait_for_replication(
+        &self,
+        site_names: &[String],
+        timeout: Duration,
+    ) -> Result<Vec<(String, bool)>, ReplicationError> {
         let (router, origin) = (self.client.get_router(), self.client.get_site());
         let (start, query_timeout) = (router.runtime.get_monotonic_time(), timeout.max(MIN_QUERY_TIMEOUT));
         let queries =
@@ -271,7 +275,8 @@ impl Context {
         let targets = Vec::from_iter(sites.into_iter().map(|(site, _)| site));
         let describe_error = |error| ReplicationError::new(error, &known_names);
         let timeout = timeout.saturating_sub(router.runtime.get_monotonic_time() - start).max(MIN_QUERY_TIMEOUT);
-        wait_for_replication(router, &[origin], &targets, timeout).await.map_err(describe_error)
+        let sites = wait_for_replication(router, &[origin], &targets, timeout).await.map_err(describe_error)?;
+        Ok(sites.iter().map(|each| (format_site_name(&known_names, each.site), each.is_exact)).collect())
     }
 }
 

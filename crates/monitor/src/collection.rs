@@ -119,6 +119,7 @@ impl SiteAnswers {
             LagReport {
                 to: get_name(peer.site),
                 metadata_seconds: lag.map(|lag| lag.metadata_age.as_secs_f64()),
+                complete_seconds: lag.map(|lag| lag.complete_age.as_secs_f64()),
                 data_seconds: lag.map(|lag| lag.data_age.as_secs_f64()),
                 data_bytes,
                 bytes_per_second,
@@ -183,11 +184,11 @@ impl SiteAnswers {
             && position.is_none_or(|position| list_unfinished_retirements(sites, position).is_empty())
     }
 
-    /// The time since the newest timestamp of this site through which any peer holds everything.
+    /// The time since the newest timestamp of this site that any peer has settled.
     fn estimate_loss(&self, peers: &[&Self], now: u64) -> Option<LossReport> {
         let positions = peers.iter().filter_map(|peer| peer.progress.position.as_ref());
         let newest =
-            positions.clone().map(|position| position.complete.get(self.site)).max().filter(|&time| time > 0)?;
+            positions.clone().map(|position| position.settled.get(self.site)).max().filter(|&time| time > 0)?;
         // The timestamp is too late if a clock was ahead.
         let silence_time = positions.filter_map(|position| position.silence_times.get(self.site.to_index())).min();
         let age = Duration::from_nanos(now.checked_sub(newest)?).max(silence_time.copied().unwrap_or_default());

@@ -38,7 +38,8 @@ const SITE_GAUGES: &[Definition<SiteValue>] = &[
 #[rustfmt::skip]
 const LINK_GAUGES: &[Definition<LinkValue>] = &[
     ("lag_metadata_seconds", "Age of the oldest write that the peer has not merged", |_, lag| lag.metadata_seconds),
-    ("lag_data_seconds", "Age of the oldest write that the peer lacks, data included", |_, lag| lag.data_seconds),
+    ("lag_complete_seconds", "Age of the oldest write after the newest complete recovery point of the peer", |_, lag| lag.complete_seconds),
+    ("lag_data_seconds", "Age of the oldest write after the settled recovery point of the peer", |_, lag| lag.data_seconds),
     ("lag_data_bytes", "File data that the peer lacks", |_, lag| Some(lag.data_bytes? as f64)),
     ("link_throughput_bytes_per_second", "File data that the peer receives", |_, lag| Some(lag.bytes_per_second? as f64)),
     ("link_drain_seconds", "The time that the file data that the peer lacks needs at that rate", |_, lag| lag.drain_seconds),

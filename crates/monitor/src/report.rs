@@ -89,6 +89,9 @@ pub struct LossReport {
 pub struct LagReport {
     pub to: String,
     pub metadata_seconds: Option<f64>,
+    /// From the newest complete recovery point of `to`.
+    pub complete_seconds: Option<f64>,
+    /// From its settled recovery point.
     pub data_seconds: Option<f64>,
     pub data_bytes: Option<u64>,
     /// The file data that `to` has received from this site in the last seconds.

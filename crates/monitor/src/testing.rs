@@ -18,6 +18,7 @@ pub fn create_sites(site_count: usize, node_count: usize) -> Vec<SiteReport> {
     let create_lag = |to: &&str| LagReport {
         to: to.to_string(),
         metadata_seconds: Some(0.125),
+        complete_seconds: Some(0.25),
         data_seconds: Some(0.25),
         data_bytes: Some(2048),
         bytes_per_second: Some(0),

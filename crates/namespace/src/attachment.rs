@@ -5,18 +5,20 @@ use std::rc::Rc;
 
 use bytes::Bytes;
 use pandofs_chunks::{ChunkClient, ChunkError, Manifest, Priority};
-use pandofs_crdt::{Change, FileChange, FileRecord, Inode, Location, Release, Version};
-use pandofs_protocol::NameHash;
+use pandofs_crdt::{Change, FileChange, FileRecord, Inode, Release, Timestamp, Version};
+use pandofs_data_sync::Ending;
 use pandofs_runtime::LocalBoxFuture;
 use pandofs_storage::Table;
-use pandofs_store::{AttachmentData, FetchError, NeededVersion, ReplacementKind, Subject, SubjectNeeds};
+use pandofs_store::{AttachmentData, FetchError, NamedPredecessor, NeededVersion, Subject, SubjectNeeds};
 use pandofs_transport::SiteId;
 
 use crate::application::NodeState;
 use crate::collection::FILE_GRACE_GENERATIONS;
 use crate::file::load_record;
-use crate::rows::RowKey;
-use crate::stream::{is_rewrite, peek_operation, peek_payload_inode};
+use crate::rewrites::Predecessor;
+use crate::rows::{RowKey, decode_stored};
+use crate::stream::{is_rewrite, names_predecessors, peek_operation, peek_payload_inode, peek_predecessor};
+use crate::touches::is_part_of_rename;
 
 pub(crate) struct FileData {
     pub state: Rc<NodeState>,
@@ -61,42 +63,30 @@ impl AttachmentData for FileData {
         Some(Subject { id: operation.inode.0, related_id })
     }
 
-    fn identify_replacement(
-        &self,
-        payload: &[u8],
-        is_relevant: &dyn Fn(u64) -> bool,
-    ) -> Option<(u64, ReplacementKind)> {
+    fn identify_ending(&self, payload: &[u8], is_relevant: &dyn Fn(u64) -> bool) -> Option<(u64, Ending)> {
         let Inode(id) = peek_payload_inode(payload).filter(|inode| is_relevant(inode.0))?;
         let operation = peek_operation(payload)?;
-        let kind = match &operation.change {
-            Change::File(FileChange::Write { .. }) if is_rewrite(payload) => {
-                ReplacementKind::Discard { path_id: id, name_id: None, has_remote_path: false }
-            }
-            Change::File(FileChange::Write { .. }) => ReplacementKind::Edit,
+        let ending = match &operation.change {
+            Change::File(FileChange::Write { .. }) if is_rewrite(payload) => Ending::Truncation,
+            Change::File(FileChange::Write { .. }) => Ending::Edit,
             Change::File(FileChange::Unlink { release: Release::None, .. }) => return None,
-            // In a rename, the link of the other file touches the directory.
-            Change::File(FileChange::Unlink { .. }) if operation.list_touched_parents().next().is_none() => {
-                ReplacementKind::Rename
-            }
-            Change::File(FileChange::Unlink { tombstone, .. }) => {
-                let (path_id, name_id) = compute_path_ids(&tombstone.link.location);
-                let shards = &self.state.shards;
-                let has_remote_path =
-                    shards.get_home_shard(tombstone.link.location.parent) != shards.get_home_shard(Inode(id));
-                ReplacementKind::Discard { path_id, name_id: Some(name_id), has_remote_path }
-            }
+            Change::File(FileChange::Unlink { .. }) if is_part_of_rename(&operation) => Ending::RenameOver,
+            Change::File(FileChange::Unlink { .. }) if names_predecessors(payload) => Ending::Unlink,
+            Change::File(FileChange::Unlink { .. }) => Ending::UnlinkWithUnknownRewrite,
             _ => return None,
         };
-        Some((id, kind))
+        Some((id, ending))
     }
 
-    fn identify_new_path(&self, payload: &[u8]) -> Option<(u64, u64)> {
-        match peek_operation(payload)?.change {
-            Change::File(FileChange::Create { location, .. } | FileChange::Link { location, .. }) => {
-                Some(compute_path_ids(&location))
-            }
-            _ => None,
-        }
+    fn identify_predecessor(&self, payload: &[u8]) -> Option<NamedPredecessor> {
+        let (Predecessor { inode, timestamp, manifest }, operation) =
+            (peek_predecessor(payload)?, peek_operation(payload)?);
+        Some(NamedPredecessor {
+            subject_id: inode.0,
+            version: describe_version(timestamp, &manifest)?,
+            successor_id: operation.inode.0,
+            is_creation: matches!(operation.change, Change::File(FileChange::Create { .. })),
+        })
     }
 
     fn identify_row(&self, key: &[u8]) -> Option<Subject> {
@@ -122,7 +112,10 @@ impl AttachmentData for FileData {
             needs.is_purge_due &= self.is_purge_due(Inode(id), &record);
             let copy_inodes = record.versions.iter().filter_map(|version| version.copy_inode);
             needs.related_ids.extend(copy_inodes.map(|inode| inode.0).chain([id]));
-            needs.versions.extend(list_needed_versions(&record, can_be_lost).filter_map(describe_version));
+            needs.versions.extend(
+                list_needed_versions(&record, can_be_lost)
+                    .filter_map(|version| describe_version(version.timestamp, &version.content.data)),
+            );
             needs.writes.extend(record.versions.iter().map(|each| (each.timestamp.origin, each.timestamp.time)));
             needs.deleted_at = needs.deleted_at.max(Some(record.changed_at));
             // Each write to an unlinked file postpones its purge.
@@ -132,16 +125,17 @@ impl AttachmentData for FileData {
         needs
     }
 
+    fn had_version(&self, table: &Table, id: u64, (writer, time): (SiteId, u64), commit_timestamp: u64) -> bool {
+        let Some(row) = table.get_as_of(&RowKey::File(Inode(id)).encode(), commit_timestamp) else { return false };
+        let record: FileRecord = decode_stored(&row);
+        let is_match = |version: &Version| (version.timestamp.origin, version.timestamp.time) == (writer, time);
+        record.overflow.has_unloaded_versions || record.versions.iter().any(is_match)
+    }
+
     fn is_attachment_missing(&self, descriptor: Bytes, site: SiteId) -> LocalBoxFuture<'static, Option<bool>> {
         let (chunks, manifest) = (self.chunks.clone(), Manifest::decode(descriptor));
         Box::pin(async move { async { chunks.is_content_lost(&manifest?, &[site]).await }.await.ok() })
     }
-}
-
-/// The `path_id` and the `name_id`.
-fn compute_path_ids(Location { parent, name }: &Location) -> (u64, u64) {
-    let name_id = NameHash::compute(name).0;
-    (name_id ^ parent.0.reverse_bits(), name_id)
 }
 
 /// Hidden versions count, like deleted files until they are purged, because a concurrent rename can reveal them. Those
@@ -160,8 +154,8 @@ fn list_needed_versions<'a>(
 }
 
 /// `None` if the version has no chunks.
-fn describe_version(Version { timestamp, content, .. }: &Version) -> Option<NeededVersion> {
-    let manifest = Manifest::decode(content.data.clone()).ok().filter(Manifest::has_chunks)?;
+fn describe_version(timestamp: Timestamp, manifest: &Bytes) -> Option<NeededVersion> {
+    let manifest = Manifest::decode(manifest.clone()).ok().filter(Manifest::has_chunks)?;
     let (descriptor, byte_count) = (manifest.to_bytes(), manifest.get_allocated_bytes());
     Some(NeededVersion { writer: timestamp.origin, timestamp: timestamp.time, descriptor, byte_count })
 }

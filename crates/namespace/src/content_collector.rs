@@ -4,25 +4,25 @@
 //! make commits refuse chunks that a round may have freed.
 
 mod audit;
-mod fallbacks;
+mod eviction;
 mod peer_leases;
 mod pinned;
 mod scan;
 
-use std::collections::VecDeque;
 use std::rc::Rc;
 use std::time::Duration;
 
 use futures_util::future::join_all;
 use pandofs_chunks::{
-    ChunkClient, ChunkError, Collector, Manifest, NodePoll, PeerLeases, ReferenceBatch, References, Subtree,
+    ChunkClient, ChunkError, Collector, LEASE_DELAY, Manifest, NodePoll, PeerLeases, ReferenceBatch, References,
+    Subtree,
 };
 use pandofs_runtime::probe;
-use pandofs_store::{ShardEpoch, SiteSnapshot, SnapshotError, Store, StoreError, UnmergedOperations, VersionVector};
+use pandofs_store::{ShardEpoch, SiteSnapshot, SnapshotError, Store, StoreError, UnmergedOperations};
 use pandofs_transport::ShardId;
 
 use self::audit::ContentAudit;
-use self::fallbacks::NeededFallbacks;
+use self::eviction::EvictedVersions;
 use self::peer_leases::update_peer_leases;
 use self::pinned::PinnedReferences;
 use self::scan::{RowScan, run_with_snapshots};
@@ -51,8 +51,6 @@ pub(crate) struct ContentCollector {
     /// What the last round saw, if it has left nothing to collect.
     collected_state: Option<(NodePoll, Vec<ShardEpoch>)>,
     scan_time: Duration,
-    /// What the site had merged at recent rounds, from the last one that is older than the retention time.
-    merge_history: VecDeque<(Duration, VersionVector)>,
 }
 
 impl ContentCollector {
@@ -64,7 +62,6 @@ impl ContentCollector {
             chunks: chunks.clone(),
             collected_state: None,
             scan_time: Duration::ZERO,
-            merge_history: VecDeque::new(),
             store,
         };
         runtime.clone().spawn(async move {
@@ -83,9 +80,12 @@ impl ContentCollector {
     }
 
     async fn run_round(&mut self) -> Result<(), RoundError> {
-        let store = &self.store;
+        let (store, start) = (&self.store, self.store.router.runtime.get_monotonic_time());
         let mut poll = self.collector.poll_nodes(&store.attachments.list_active_peers()).await;
         update_peer_leases(store, &poll.peer_leases).await?;
+        for (&peer, _) in poll.peer_leases.iter().filter(|(_, leases)| leases.is_some()) {
+            store.attachments.record_lease_listing(peer, start.saturating_sub(LEASE_DELAY));
+        }
         if !poll.has_chunks() || poll.is_blocked_by_peer() {
             return Ok(());
         }
@@ -114,7 +114,7 @@ impl ContentCollector {
         epoch: u64,
         snapshots: &mut Vec<SiteSnapshot>,
     ) -> Result<bool, RoundError> {
-        let Self { store, chunks, collector, scan_time, merge_history, .. } = self;
+        let Self { store, chunks, collector, scan_time, .. } = self;
         snapshots.push(SiteSnapshot::create(&store.router, store.site).await?);
         // Replaced versions normally stay until the sites have fetched the newer data, for which a full site has no room.
         let needs_space = poll.needs_space() && store.attachments.exchange_operations().await;
@@ -125,30 +125,31 @@ impl ContentCollector {
             let mut sources = Vec::new();
             for snapshot in &*snapshots {
                 let unmerged = UnmergedOperations::load(store, snapshot, !needs_space).await?;
-                let aged = find_aged_merges(store, merge_history, &unmerged.merged);
-                let fallbacks = match needs_space && poll.has_full_disk() {
-                    true => Some(NeededFallbacks::load(store, chunks, snapshot, &unmerged.complete, aged).await?),
+                let evicted = match needs_space && poll.has_full_disk() {
+                    true => Some(EvictedVersions::load(store, chunks, snapshot).await?),
                     false => None,
                 };
-                sources.push(Source { snapshot, unmerged, fallbacks });
+                sources.push(Source { snapshot, unmerged, evicted });
             }
             let awaited = match needs_space {
                 true => list_awaited_manifests(store, &snapshots[0]).await?,
                 false => Vec::new(),
             };
             let (scans, has_log_references) = (Vec::new(), !awaited.is_empty());
-            let mut references =
-                SiteReferences { store, sources: &sources, scans, awaited, has_log_references, scan_time };
+            let mut references = SiteReferences {
+                store,
+                sources: &sources,
+                scans,
+                omits_own_log: needs_space,
+                awaited,
+                has_log_references,
+                scan_time,
+            };
             let mut pinned =
                 PinnedReferences::load(store, &snapshots[0], needs_space && poll.has_full_disk(), &mut references)
                     .await?;
             let has_deferred = collector.mark_and_sweep(poll, epoch, &mut pinned).await? || pinned.has_recent_versions;
-            let has_recent_displacements =
-                sources.iter().flat_map(|source| &source.fallbacks).any(|each| each.has_recent_displacements);
-            Ok(has_deferred
-                || references.has_log_references
-                || has_recent_displacements
-                || poll.needs_space() != needs_space)
+            Ok(has_deferred || references.has_log_references || poll.needs_space() != needs_space)
         };
         run_with_snapshots(store, snapshots, round).await?
     }
@@ -173,24 +174,11 @@ async fn list_awaited_manifests(store: &Store, snapshot: &SiteSnapshot) -> Resul
     Ok(descriptors.into_iter().map(Manifest::decode).collect::<Result<_, _>>()?)
 }
 
-/// Adds `merged` to `history`, and returns positions that the site had reached one retention time ago.
-fn find_aged_merges(
-    store: &Store,
-    history: &mut VecDeque<(Duration, VersionVector)>,
-    merged: &VersionVector,
-) -> VersionVector {
-    let now = store.router.runtime.get_monotonic_time();
-    history.push_back((now, merged.clone()));
-    let aged_count = history.partition_point(|(time, _)| *time + store.attachments.get_retention_time() <= now);
-    history.drain(..aged_count.saturating_sub(1));
-    if aged_count > 0 { history[0].1.clone() } else { VersionVector::default() }
-}
-
 struct Source<'a> {
     snapshot: &'a SiteSnapshot,
     unmerged: UnmergedOperations,
-    /// If set, no other displaced versions count.
-    fallbacks: Option<NeededFallbacks>,
+    /// Set if a disk is full.
+    evicted: Option<EvictedVersions>,
 }
 
 struct SiteReferences<'a> {
@@ -198,6 +186,7 @@ struct SiteReferences<'a> {
     sources: &'a [Source<'a>],
     /// What remains to be scanned.
     scans: Vec<(&'a Source<'a>, RowScan<'a>)>,
+    omits_own_log: bool,
     /// What counts of the own log, if `sources` omit it.
     awaited: Vec<Manifest>,
     /// A log is trimmed without a transaction.
@@ -217,7 +206,7 @@ impl References for SiteReferences<'_> {
     }
 
     async fn scan_manifests(&mut self) -> Result<Option<ReferenceBatch>, RoundError> {
-        let Some((Source { unmerged, fallbacks, .. }, scan)) = self.scans.last_mut() else { return Ok(None) };
+        let Some((Source { unmerged, evicted, .. }, scan)) = self.scans.last_mut() else { return Ok(None) };
         let (start, mut batch) = (self.store.router.runtime.get_monotonic_time(), ReferenceBatch::default());
         let Some(rows) = scan.read_page().await? else {
             self.scans.pop();
@@ -227,8 +216,11 @@ impl References for SiteReferences<'_> {
             return Ok(Some(batch));
         };
         for row in &rows {
-            let displaced = fallbacks.as_ref().and_then(|fallbacks| fallbacks.list_needed_manifests(row));
-            let mut manifests = displaced.unwrap_or_else(|| list_row_manifests(&row.0, &row.1));
+            let is_displaced =
+                matches!(crate::rows::RowKey::decode(&row.0), Some(crate::rows::RowKey::Displaced { .. }));
+            let kept =
+                evicted.as_ref().and_then(|evicted| evicted.list_kept_manifests(row).or(is_displaced.then(Vec::new)));
+            let mut manifests = kept.unwrap_or_else(|| list_row_manifests(&row.0, &row.1));
             for version in
                 scan.list_live_versions(row).into_iter().filter(|version| version.is_covered_by(&unmerged.complete))
             {
@@ -246,6 +238,10 @@ impl References for SiteReferences<'_> {
     }
 
     async fn update_peer_leases(&mut self, listed: &PeerLeases) -> Result<Vec<Subtree>, RoundError> {
+        // Only the own log has the versions that a silent site has opened since its last list.
+        if self.omits_own_log && listed.values().any(Option::is_none) {
+            return Err(ChunkError::Unavailable.into());
+        }
         Ok(update_peer_leases(self.store, listed).await?)
     }
 }

@@ -91,7 +91,7 @@ pub(crate) async fn purge_discarded_versions(state: Rc<NodeState>, store: Rc<Sto
     let (router, table, mut pass_timestamps) = (&store.router, state.get_table(shard), VecDeque::new());
     loop {
         pass_timestamps.push_front(router.clock.generate_timestamp());
-        router.runtime.sleep(store.attachments.get_retention_time() / PASSES_PER_WINDOW).await;
+        router.runtime.sleep(store.attachments.get_rewrite_window() / PASSES_PER_WINDOW).await;
         let Some(limit) = pass_timestamps.remove(PASSES_PER_WINDOW as usize - 1) else { continue };
         let mut range = ranges::get_discarded_range();
         while let rows = table.scan(&range, BATCH_LIMIT)

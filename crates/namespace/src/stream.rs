@@ -102,12 +102,12 @@ pub(crate) fn is_rewrite(payload: &[u8]) -> bool {
 }
 
 /// False for an operation of formats 1 to 3.
-pub fn names_predecessors(payload: &[u8]) -> bool {
+pub(crate) fn names_predecessors(payload: &[u8]) -> bool {
     payload.first().is_some_and(|version| version & VERSION_MASK >= STREAM_VERSION)
 }
 
 /// Decodes nothing if the operation has no predecessor.
-pub fn peek_predecessor(payload: &[u8]) -> Option<Predecessor> {
+pub(crate) fn peek_predecessor(payload: &[u8]) -> Option<Predecessor> {
     payload.first().filter(|&version| version & PREDECESSOR_FLAG != 0)?;
     decode_current_version(&payload[1..]).ok()?.1.predecessor
 }

@@ -10,10 +10,10 @@ use pandofs_chunks::Manifest;
 use pandofs_crdt::{Change, FileChange, FileKind, FileRecord, Location, Operation, Plan, Timestamp, Version};
 use pandofs_protocol::{ShardMap, Touch, TouchKind, TouchedVersion};
 use pandofs_runtime::codec::encode;
-use pandofs_store::{JobStep, Store, Transaction, Write};
-use pandofs_transport::{ShardId, SiteId};
+use pandofs_store::{JobStep, Row, SiteSnapshot, SnapshotError, Store, Transaction, Write};
+use pandofs_transport::{Layout, ShardId, SiteId};
 
-use crate::rows::RowKey;
+use crate::rows::{RowKey, decode_stored, ranges};
 
 const ROW_BYTES: usize = 32 << 10;
 /// An estimate for a touch without its name and manifest.
@@ -102,6 +102,45 @@ pub(crate) fn record_local_replacement(
         let row = create_row(origin, touch.time, &[Touch { time, ..touch }]);
         transaction.write(shards.get_home_shard(operation.inode), row);
     }
+}
+
+/// A version with chunks that the `Touched` rows of one origin have.
+pub(crate) struct RetainedVersion {
+    pub manifest: Manifest,
+    /// The last position at which the origin has overwritten it or removed a name of it.
+    pub ended_at: Option<u64>,
+}
+
+pub(crate) async fn load_retained_versions(
+    layout: &Layout,
+    snapshot: &SiteSnapshot,
+    origin: SiteId,
+) -> Result<BTreeMap<Timestamp, RetainedVersion>, SnapshotError> {
+    let mut versions = BTreeMap::new();
+    for shard in layout.list_shards() {
+        let mut range = ranges::get_touched_range(Some((origin, u64::MAX)));
+        while let rows = snapshot.scan_page(shard, range.clone()).await?
+            && let Some((last_key, _)) = rows.last()
+        {
+            range = range.start_after(last_key);
+            for Touch { time, kind, version, .. } in rows.iter().filter_map(decode_touches).flatten() {
+                let Some(manifest) = Manifest::decode(version.manifest).ok().filter(Manifest::has_chunks) else {
+                    continue;
+                };
+                let retained =
+                    versions.entry(version.timestamp).or_insert(RetainedVersion { manifest, ended_at: None });
+                if !matches!(kind, TouchKind::Written | TouchKind::Renamed) {
+                    retained.ended_at = retained.ended_at.max(Some(time));
+                }
+            }
+        }
+    }
+    Ok(versions)
+}
+
+/// `None` unless the row is a `Touched` row.
+pub(crate) fn decode_touches((key, value): &Row) -> Option<Vec<Touch>> {
+    matches!(RowKey::decode(key), Some(RowKey::Touched { .. })).then(|| decode_stored(value))
 }
 
 fn find_removed_name<'a>(record: &'a FileRecord, operation: &'a Operation) -> Option<(TouchKind, &'a Location)> {

@@ -4,6 +4,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use futures_util::future::join_all;
+use pandofs_data_sync::RecoveryWindow;
 use pandofs_transport::{Layout, RouteError, Service, ShardRouter};
 use pandofs_types::{ShardId, SiteId, VersionVector};
 use serde::{Deserialize, Serialize};
@@ -30,8 +31,20 @@ pub struct SitePosition {
     pub received: VersionVector,
     /// The operations up to these timestamps are durable and visible.
     pub merged: VersionVector,
-    /// At most `merged`. The site also holds all file data up to these timestamps.
+    /// At most `merged`. Those of the newest complete recovery points: the site holds the data of all files as of then.
     pub complete: VersionVector,
+    /// At most `complete`. Those of the settled recovery points: what was saved by then survives the loss of its origin.
+    pub settled: VersionVector,
+    /// At least `settled`. Those of the newest recovery points at which a `sync` can succeed.
+    pub synced: VersionVector,
+    /// The origin and position of each recovery point whose data the site is fetching.
+    pub pending_points: Vec<(SiteId, u64)>,
+    /// Those of the markers whose calls must wait for their own points.
+    pub unconfirmed_markers: Vec<(SiteId, u64)>,
+    /// Those of the markers whose own points have satisfied their calls.
+    pub exact_markers: Vec<(SiteId, u64)>,
+    /// The site's own timestamp at which it last skipped a version of each origin.
+    pub skipped_at: VersionVector,
     /// The sites from which no message has arrived directly for some seconds.
     pub silent_sites: Vec<SiteId>,
     /// The time since the last direct message of each site. Empty in a position that another site has heard.
@@ -70,7 +83,9 @@ pub struct Lag {
     pub to: SiteId,
     /// The age of the oldest write that `to` has not merged.
     pub metadata_age: Duration,
-    /// The age of the oldest write that `to` has not merged or whose data it lacks.
+    /// That of the oldest write after the newest complete recovery point of `to`.
+    pub complete_age: Duration,
+    /// That of the oldest write after its settled recovery point.
     pub data_age: Duration,
     pub data_bytes: u64,
 }
@@ -91,6 +106,8 @@ pub struct SiteProgress {
 pub enum SyncError {
     #[error("{shard} of site {} has no reachable leader", site.0)]
     Unavailable { site: SiteId, shard: ShardId },
+    #[error("site {} cannot reach site {}", origin.0, site.0)]
+    Unreachable { site: SiteId, origin: SiteId },
     #[error("site {} does not yet hold all writes of site {}", site.0, origin.0)]
     Behind { site: SiteId, origin: SiteId },
     #[error("site {} has lost all replicas of some file data, or is checking for that", site.0)]
@@ -108,7 +125,7 @@ pub enum SyncError {
 impl SyncError {
     /// Whether a longer wait could have succeeded.
     pub fn is_timeout(self) -> bool {
-        matches!(self, Self::Unavailable { .. } | Self::Behind { .. } | Self::Damaged { .. })
+        matches!(self, Self::Unavailable { .. } | Self::Unreachable { .. } | Self::Behind { .. } | Self::Damaged { .. })
     }
 
     /// The error with the names of its sites.
@@ -135,6 +152,9 @@ impl SyncError {
                 get_name(added_site)
             ),
             Self::Unavailable { site, shard } => format!("{shard} of {} has no reachable leader", get_name(site)),
+            Self::Unreachable { site, origin } => {
+                format!("{} cannot reach {}: that site or the link to it is down", get_name(origin), get_name(site))
+            }
             Self::Restored { site } => {
                 format!("{} was restored from an old backup, so its later writes reach no other site", get_name(site))
             }
@@ -157,12 +177,15 @@ pub fn format_site_name(site_names: &[String], site: SiteId) -> String {
 pub enum ProgressRequest {
     /// For the topology shard.
     GetPositions,
-    /// For the topology shard. For some seconds, a `sync` waits until the named sites reach this position of the shard's site.
-    AwaitPosition(Vec<SiteId>, u64),
+    /// For the topology shard. For some seconds, a `sync` waits until `targets` reach `position` of the shard's site.
+    /// `marker` is that of an earlier reply.
+    AwaitPosition { targets: Vec<SiteId>, position: u64, marker: Option<u64> },
     /// Holds the position of each site, as last heard.
     GetBacklog(Vec<SitePosition>),
     /// Waits until the shard has created the operations that follow from its merges so far. `last_operation` then covers those.
     AwaitDerivedOperations,
+    /// For the topology shard.
+    GetRecoveryWindow(SiteId),
 }
 
 #[derive(Default, Serialize, Deserialize)]
@@ -172,6 +195,8 @@ pub struct ProgressReply {
     pub site_names: Vec<String>,
     pub last_operation: u64,
     pub lag: Vec<Lag>,
+    pub marker: Option<u64>,
+    pub window: Option<RecoveryWindow>,
 }
 
 pub(crate) async fn send_request(
@@ -205,6 +230,18 @@ pub(crate) async fn get_reported_position(
     Ok(reply.positions.get(site.to_index()).cloned().unwrap_or_default())
 }
 
+/// What `site` retains in case `origin` is lost. Its timestamps are retained from the first request of a retirement on.
+pub async fn get_recovery_window(
+    router: &Rc<ShardRouter>,
+    site: SiteId,
+    origin: SiteId,
+    timeout: Duration,
+) -> Result<RecoveryWindow, SyncError> {
+    let reply =
+        send_request(router, site, ShardId::TOPOLOGY, &ProgressRequest::GetRecoveryWindow(origin), timeout).await?;
+    reply.window.ok_or(SyncError::UnknownSite { site, added_site: origin })
+}
+
 /// The names of the sites that `site` knows. The layout of `router` lacks those that were added since it was loaded.
 pub async fn get_site_names(
     router: &Rc<ShardRouter>,
@@ -228,6 +265,7 @@ pub async fn get_site_progress(router: &Rc<ShardRouter>, site: SiteId, timeout: 
         parts.fold(Lag { to, ..Lag::default() }, |total, part| Lag {
             to,
             metadata_age: total.metadata_age.max(part.metadata_age),
+            complete_age: total.complete_age.max(part.complete_age),
             data_age: total.data_age.max(part.data_age),
             data_bytes: total.data_bytes + part.data_bytes,
         })

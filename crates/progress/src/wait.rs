@@ -5,18 +5,27 @@ use std::pin::pin;
 use std::rc::Rc;
 use std::time::Duration;
 
+use futures_util::FutureExt;
 use futures_util::future::{join_all, select, try_join_all};
 use pandofs_transport::ShardRouter;
-use pandofs_types::{ShardId, SiteId, VersionVector};
+use pandofs_types::{SiteId, VersionVector};
+use serde::{Deserialize, Serialize};
 
+use crate::markers::AwaitedPosition;
 use crate::position::{ATTEMPT_TIMEOUT, get_reported_position, send_request};
 use crate::{AuditState, ProgressRequest, SitePosition, SyncError, get_site_position};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(25);
-const ANNOUNCEMENT_INTERVAL: Duration = Duration::from_secs(1);
-const ANNOUNCEMENT_TIMEOUT: Duration = Duration::from_secs(60);
 /// The merge of a derived operation can derive another. The limit ends the wait beside writers that keep causing new ones.
 const MAX_DERIVATION_ROUND_COUNT: usize = 8;
+
+/// The result of a successful `sync` for one target.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SyncedSite {
+    pub site: SiteId,
+    /// Whether it holds the versions that were current at the call's marker. Otherwise it can hold later ones instead.
+    pub is_exact: bool,
+}
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Requirement {
@@ -34,7 +43,7 @@ pub async fn wait_for_replication(
     origins: &[SiteId],
     targets: &[SiteId],
     timeout: Duration,
-) -> Result<(), SyncError> {
+) -> Result<Vec<SyncedSite>, SyncError> {
     wait_for_positions(router, origins, targets, timeout, Requirement::Complete).await
 }
 
@@ -44,13 +53,13 @@ pub async fn wait_for_all_origins(
     active_sites: &[SiteId],
     targets: &[SiteId],
     timeout: Duration,
-) -> Result<(), SyncError> {
+) -> Result<Vec<SyncedSite>, SyncError> {
     wait_for_positions(router, active_sites, targets, timeout, Requirement::CompleteForAllOrigins).await
 }
 
 /// Like [`wait_for_replication`], but ignores the data that `sites` have lost after they held it.
 pub async fn wait_for_fetches(router: &Rc<ShardRouter>, sites: &[SiteId], timeout: Duration) -> Result<(), SyncError> {
-    wait_for_positions(router, sites, sites, timeout, Requirement::Fetched).await
+    wait_for_positions(router, sites, sites, timeout, Requirement::Fetched).await.map(drop)
 }
 
 /// Like [`wait_for_replication`], but does not wait for file data.
@@ -60,7 +69,7 @@ pub async fn wait_for_merges(
     target: SiteId,
     timeout: Duration,
 ) -> Result<(), SyncError> {
-    wait_for_positions(router, origins, &[target], timeout, Requirement::Merged).await
+    wait_for_positions(router, origins, &[target], timeout, Requirement::Merged).await.map(drop)
 }
 
 async fn wait_for_positions(
@@ -69,7 +78,7 @@ async fn wait_for_positions(
     targets: &[SiteId],
     timeout: Duration,
     requirement: Requirement,
-) -> Result<(), SyncError> {
+) -> Result<Vec<SyncedSite>, SyncError> {
     let deadline = router.runtime.get_monotonic_time().saturating_add(timeout);
     // The positions of a restored site, and those of its peers, refer to the history that it has lost.
     let check_history = |position: &SitePosition| match position
@@ -97,57 +106,91 @@ async fn wait_for_positions(
     for vector in try_join_all(origins.iter().copied().map(get_required_vector)).await? {
         required.raise_all(&vector);
     }
-    let polls = poll_targets(router, origins, targets, &required, requirement, deadline);
-    let announcements = async {
-        let origins = origins.iter().filter(|_| requirement != Requirement::Merged);
-        join_all(origins.map(|&origin| announce_position(router, origin, targets, required.get(origin)))).await;
-        pending().await
-    };
-    select(pin!(polls), pin!(announcements)).await.factor_first().0?;
-    if origins.len() < 2 || requirement == Requirement::Merged {
-        return Ok(());
+    let awaited = origins
+        .iter()
+        .filter(|&&origin| requirement != Requirement::Merged && targets.iter().any(|&site| site != origin));
+    let awaited =
+        Vec::from_iter(awaited.map(|&origin| AwaitedPosition::new(router, origin, targets, required.get(origin))));
+    let wait = TargetWait { router, origins, required: &required, awaited: &awaited, requirement, deadline };
+    let renewals = join_all(awaited.iter().map(AwaitedPosition::renew_periodically)).then(|_| pending());
+    let sites = select(pin!(wait.poll_targets(targets)), pin!(renewals)).await.factor_first().0?;
+    if origins.len() > 1 && requirement != Requirement::Merged {
+        wait_for_derived_operations(router, origins, targets, required.clone(), deadline).await?;
     }
-    wait_for_derived_operations(router, origins, targets, required.clone(), deadline).await
+    Ok(sites)
 }
 
-/// Returns when each of `targets` has reached `required`.
-async fn poll_targets(
-    router: &Rc<ShardRouter>,
-    origins: &[SiteId],
-    targets: &[SiteId],
-    required: &VersionVector,
+/// The wait until each target has reached `required`.
+struct TargetWait<'a> {
+    router: &'a Rc<ShardRouter>,
+    origins: &'a [SiteId],
+    required: &'a VersionVector,
+    awaited: &'a [AwaitedPosition<'a>],
     requirement: Requirement,
     deadline: Duration,
-) -> Result<(), SyncError> {
-    let get_remaining_time = || deadline.saturating_sub(router.runtime.get_monotonic_time());
-    let get_reporter = |site: SiteId| {
-        origins.first().copied().filter(|_| site.to_index() >= router.layout.sites.len()).unwrap_or(site)
-    };
-    for &site in targets {
-        let reporter = get_reporter(site);
-        loop {
-            let position =
-                get_reported_position(router, reporter, site, get_remaining_time().max(ATTEMPT_TIMEOUT)).await?;
-            // The position of a retired origin also passes the data that was lost with it.
-            if let Some(&site) = origins.iter().find(|&&origin| position.retirements.get(origin).is_some()) {
-                return Err(SyncError::Retired { site });
-            }
-            let reached = if requirement == Requirement::Merged { position.merged } else { position.complete };
-            match required.iterate().find(|&(origin, timestamp)| origin != site && reached.get(origin) < timestamp) {
-                None if position.damaged_file_count == 0 && position.audit_state == AuditState::Current
-                    || matches!(requirement, Requirement::Merged | Requirement::Fetched) =>
+}
+
+impl TargetWait<'_> {
+    async fn poll_targets(&self, targets: &[SiteId]) -> Result<Vec<SyncedSite>, SyncError> {
+        let (runtime, mut sites) = (&self.router.runtime, Vec::new());
+        while let Some(&site) = targets.get(sites.len()) {
+            match self.poll_target(site).await {
+                Err(SyncError::Behind { .. } | SyncError::Damaged { .. })
+                    if runtime.get_monotonic_time() < self.deadline =>
                 {
-                    break;
+                    runtime.sleep(POLL_INTERVAL).await
                 }
-                None if get_remaining_time().is_zero() => return Err(SyncError::Damaged { site }),
-                Some((origin, _)) if get_remaining_time().is_zero() => {
-                    return Err(SyncError::Behind { site, origin });
-                }
-                _ => router.runtime.sleep(POLL_INTERVAL).await,
+                result => sites.push(SyncedSite { site, is_exact: result? }),
             }
         }
+        Ok(sites)
     }
-    Ok(())
+
+    /// Returns [`SyncedSite::is_exact`].
+    async fn poll_target(&self, site: SiteId) -> Result<bool, SyncError> {
+        let position = self.get_target_position(site).await?;
+        // The position of a retired origin also passes the data that was lost with it.
+        if let Some(&site) = self.origins.iter().find(|&&origin| position.retirements.get(origin).is_some()) {
+            return Err(SyncError::Retired { site });
+        }
+        let reached = match self.requirement {
+            Requirement::Merged => &position.merged,
+            Requirement::Fetched => &position.complete,
+            Requirement::Complete | Requirement::CompleteForAllOrigins => &position.synced,
+        };
+        let is_behind = |&(origin, timestamp): &(SiteId, u64)| origin != site && reached.get(origin) < timestamp;
+        if let Some((origin, _)) = self.required.iterate().find(is_behind) {
+            return Err(SyncError::Behind { site, origin });
+        } else if matches!(self.requirement, Requirement::Merged | Requirement::Fetched) {
+            return Ok(false);
+        }
+        let mut is_exact = true;
+        for awaited in self.awaited.iter().filter(|awaited| awaited.origin != site) {
+            let result = awaited.check_target(&position, self.get_call_timeout()).await?;
+            is_exact &= result.ok_or(SyncError::Behind { site, origin: awaited.origin })?;
+        }
+        let is_intact = position.damaged_file_count == 0 && position.audit_state == AuditState::Current;
+        if is_intact { Ok(is_exact) } else { Err(SyncError::Damaged { site }) }
+    }
+
+    async fn get_target_position(&self, site: SiteId) -> Result<SitePosition, SyncError> {
+        let (router, first_origin) = (self.router, self.origins.first().copied());
+        let reporter = first_origin.filter(|_| site.to_index() >= router.layout.sites.len()).unwrap_or(site);
+        let result = get_reported_position(router, reporter, site, self.get_call_timeout()).await;
+        if result.is_err()
+            && let Some(origin) = first_origin.filter(|&origin| origin != reporter)
+            && get_site_position(router, origin, ATTEMPT_TIMEOUT)
+                .await
+                .is_ok_and(|each| each.silent_sites.contains(&site))
+        {
+            return Err(SyncError::Unreachable { site, origin });
+        }
+        result
+    }
+
+    fn get_call_timeout(&self) -> Duration {
+        self.deadline.saturating_sub(self.router.runtime.get_monotonic_time()).max(ATTEMPT_TIMEOUT)
+    }
 }
 
 /// Waits for the operations that `origins` create in response to their merges, which can change what other sites show.
@@ -172,16 +215,9 @@ async fn wait_for_derived_operations(
             break;
         }
         operations.into_iter().for_each(|(origin, timestamp)| merged.raise(origin, timestamp));
-        poll_targets(router, origins, targets, &merged, Requirement::Merged, deadline).await?;
+        let wait =
+            TargetWait { router, origins, required: &merged, awaited: &[], requirement: Requirement::Merged, deadline };
+        wait.poll_targets(targets).await?;
     }
     Ok(())
-}
-
-/// Lets `targets` fetch the versions that were current at `position` of `origin`, rather than wait for later ones.
-async fn announce_position(router: &Rc<ShardRouter>, origin: SiteId, targets: &[SiteId], position: u64) {
-    let request = ProgressRequest::AwaitPosition(targets.to_vec(), position);
-    loop {
-        let _ = send_request(router, origin, ShardId::TOPOLOGY, &request, ANNOUNCEMENT_TIMEOUT).await;
-        router.runtime.sleep(ANNOUNCEMENT_INTERVAL).await;
-    }
 }

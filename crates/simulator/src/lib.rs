@@ -6,6 +6,7 @@
 //! | What happens in a run | `workload`, `faults`, `membership`, `site_change`, `stale_maps` |
 //! | What is checked at every commit | `recorder`, `history_reads`, `replay` |
 //! | What is checked after the faults | `convergence`, `workload` |
+//! | Separate runs that check the lag, `sync` and retirement | `recovery` |
 //! | What many runs have reached | `coverage`, `summary` |
 
 mod convergence;
@@ -15,6 +16,7 @@ mod history_reads;
 mod membership;
 mod random;
 mod recorder;
+mod recovery;
 mod replay;
 mod scenario;
 mod site_change;
@@ -30,6 +32,7 @@ use futures_util::future::{OptionFuture, join, join5};
 use pandofs_runtime::probe::ARE_PROBES_ENABLED;
 use pandofs_runtime_sim::Simulation;
 use pandofs_server::SimulatedCluster;
+pub use recovery::{RECOVERY_PROBES, run_recovery_seed};
 pub use summary::Summary;
 
 use crate::convergence::{wait_for_collection, wait_for_convergence};

@@ -13,7 +13,7 @@ use std::{panic, thread};
 
 use clap::Parser;
 use pandofs_runtime::probe::ARE_PROBES_ENABLED;
-use pandofs_simulator::{Summary, run_seed};
+use pandofs_simulator::{Summary, run_recovery_seed, run_seed};
 use tracing_subscriber::EnvFilter;
 
 #[global_allocator]
@@ -35,6 +35,9 @@ struct Arguments {
     /// Start no more seeds after a failure
     #[arg(long)]
     stop_at_failure: bool,
+    /// Check the lag, `sync` and retirement beside jobs that write faster than the links ship
+    #[arg(long)]
+    recovery: bool,
     /// Run the seeds in this process, and print one line of JSON for each
     #[arg(long, hide = true)]
     worker: bool,
@@ -72,7 +75,7 @@ fn start_watchdog(seed: u64) -> mpsc::Sender<()> {
 }
 
 /// Exits at the first failure, without running the destructors of a broken simulation.
-fn run_worker(seeds: Range<u64>) {
+fn run_worker(seeds: Range<u64>, is_recovery: bool) {
     let filter = EnvFilter::builder().with_default_directive(tracing::level_filters::LevelFilter::OFF.into());
     tracing_subscriber::fmt().with_env_filter(filter.from_env_lossy()).without_time().with_writer(io::stderr).init();
     for seed in seeds {
@@ -81,16 +84,17 @@ fn run_worker(seeds: Range<u64>) {
             std::process::exit(0);
         }));
         let watchdog = start_watchdog(seed);
-        let summary = run_seed(seed).into();
+        let summary = if is_recovery { run_recovery_seed(seed) } else { run_seed(seed) }.into();
         drop(watchdog);
         print_json(&summary);
     }
 }
 
 /// Passes the summary of each seed to `report`, and starts another worker after each failure.
-fn run_batch(mut seeds: Range<u64>, report: impl Fn(Summary)) -> io::Result<()> {
+fn run_batch(mut seeds: Range<u64>, is_recovery: bool, report: impl Fn(Summary)) -> io::Result<()> {
     while !seeds.is_empty() {
         let mut command = Command::new(std::env::current_exe()?);
+        command.args(is_recovery.then_some("--recovery"));
         let mut worker = command.args(["--worker", &format!("{seeds:?}")]).stdout(Stdio::piped()).spawn()?;
         for line in BufReader::new(worker.stdout.take().expect("stdout is piped")).lines() {
             report(serde_json::from_str(&line?)?);
@@ -121,7 +125,8 @@ fn run_seeds(arguments: &Arguments) -> io::Result<Summary> {
     };
     let thread_count = arguments.threads.map_or(thread::available_parallelism()?.get(), usize::from);
     thread::scope(|scope| {
-        let run_batches = || std::iter::from_fn(take_batch).try_for_each(|batch| run_batch(batch, report));
+        let run_batches =
+            || std::iter::from_fn(take_batch).try_for_each(|batch| run_batch(batch, arguments.recovery, report));
         let threads: Vec<_> = (0..thread_count).map(|_| scope.spawn(run_batches)).collect();
         threads.into_iter().try_for_each(|thread| thread.join().expect("no thread panics"))
     })?;
@@ -135,10 +140,11 @@ fn main() -> io::Result<ExitCode> {
         return Ok(ExitCode::from(2));
     }
     if arguments.worker {
-        run_worker(arguments.seeds);
+        run_worker(arguments.seeds, arguments.recovery);
         return Ok(ExitCode::SUCCESS);
     }
-    let summary = run_seeds(&arguments)?;
+    let mut summary = run_seeds(&arguments)?;
+    summary.is_recovery = arguments.recovery;
     println!("{summary}; {:.0?} elapsed", start_time.elapsed());
     let problems = summary.list_coverage_problems();
     problems.iter().for_each(|problem| println!("{problem}"));

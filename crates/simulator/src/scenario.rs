@@ -63,7 +63,7 @@ impl Scenario {
         let mut options = generate_options(random);
         // The check of a lost site needs its updates to be shorter than this.
         if site_change != Some(SiteChange::Loss) {
-            options.store.retention_time = Duration::from_secs(1);
+            options.store.rewrite_window = Duration::from_secs(1);
         }
         let choose_lasting_site =
             || SiteId(random.generate_index(site_count - usize::from(site_change.is_some())) as u16);

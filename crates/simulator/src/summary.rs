@@ -6,10 +6,12 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Outcome, PROBES};
+use crate::{Outcome, PROBES, RECOVERY_PROBES};
 
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub struct Summary {
+    /// Whether the seeds are those of [`crate::run_recovery_seed`].
+    pub is_recovery: bool,
     pub passed_seed_count: u64,
     /// The message of each seed that failed.
     pub failures: BTreeMap<u64, String>,
@@ -24,6 +26,7 @@ pub struct Summary {
 impl From<Outcome> for Summary {
     fn from(outcome: Outcome) -> Self {
         Self {
+            is_recovery: false,
             passed_seed_count: 1,
             failures: BTreeMap::new(),
             simulated_time: outcome.simulated_time,
@@ -46,12 +49,19 @@ impl Summary {
         }
     }
 
+    fn get_probes(&self) -> &'static [(&'static str, u64)] {
+        if self.is_recovery { RECOVERY_PROBES } else { PROBES }
+    }
+
     /// One message for each probe that a run of this size must have reached but has not, and for each unlisted probe.
     pub fn list_coverage_problems(&self) -> Vec<String> {
-        let missed = PROBES.iter().filter(|(name, seed_count)| {
+        let missed = self.get_probes().iter().filter(|(name, seed_count)| {
             self.passed_seed_count >= *seed_count && !self.probe_seed_counts.contains_key(*name)
         });
-        let unlisted = self.probe_seed_counts.keys().filter(|name| PROBES.iter().all(|(listed, _)| listed != name));
+        let unlisted = self
+            .probe_seed_counts
+            .keys()
+            .filter(|name| PROBES.iter().chain(RECOVERY_PROBES).all(|(listed, _)| listed != name));
         let missed = missed.map(|(name, _)| format!("no seed has reached the probe {name}"));
         missed.chain(unlisted.map(|name| format!("the probe {name} is not listed in `PROBES`"))).collect()
     }
@@ -60,7 +70,7 @@ impl Summary {
 impl fmt::Display for Summary {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         writeln!(formatter, "{:>8}  probe", "seeds")?;
-        for (name, _) in PROBES {
+        for (name, _) in self.get_probes() {
             writeln!(formatter, "{:>8}  {name}", self.probe_seed_counts.get(*name).unwrap_or(&0))?;
         }
         write!(

@@ -28,7 +28,7 @@ mod transaction;
 
 pub use application::{Application, JobKind, JobWorker};
 pub use attachment::{
-    Attachment, AttachmentData, Attachments, Damage, FetchError, NeededVersion, ReplacementKind, ShardEpoch, Subject,
+    Attachment, AttachmentData, Attachments, Damage, FetchError, NamedPredecessor, NeededVersion, ShardEpoch, Subject,
     SubjectNeeds, SupersededAttachment, UnmergedOperations, find_attachment_epoch,
 };
 pub use error::StoreError;

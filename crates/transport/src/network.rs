@@ -49,6 +49,8 @@ pub enum Service {
     AttachmentEpoch,
     /// Removal of a lost site.
     Retirement,
+    /// The release of the data of a recovery window. The request is its origin and its last position.
+    WindowRelease,
     /// The copy of a snapshot into an added site.
     Import,
     /// Reads of a site's map.
@@ -97,7 +99,7 @@ impl Service {
             Self::Forward | Self::ChunkForward | Self::ListedNodeCount => true,
             // A list carries the signature of the authority.
             Self::Revocation => true,
-            Self::Retirement | Self::Import | Self::LossAcceptance => role == Role::Administrator,
+            Self::Retirement | Self::WindowRelease | Self::Import | Self::LossAcceptance => role == Role::Administrator,
             Self::AttachmentEpoch | Self::ChunkTransfer => matches!(role, Role::Node(_)),
             Self::Snapshot
             | Self::Counters

@@ -186,7 +186,7 @@ impl Worker {
         let timeout = self.group.settings.sync_timeout;
         self.group.start_step("Waiting for replication", None);
         let result = wait_for_replication(&self.administrator, origins, targets, timeout).await;
-        result.with_context(|| format!("sync timed out after {timeout:?}"))
+        result.map(drop).with_context(|| format!("sync timed out after {timeout:?}"))
     }
 
     pub async fn sync_cluster(&self) -> Result<()> {

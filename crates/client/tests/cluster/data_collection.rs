@@ -6,6 +6,7 @@ use futures_util::future::{Either, join_all, select};
 use pandofs_admin::AdminClient;
 use pandofs_chunks::ChunkError;
 use pandofs_client::{Client, Credentials, Error, Inode, OpenOptions};
+use pandofs_namespace::release_recovery_window;
 use pandofs_progress::get_site_progress;
 use pandofs_transport::{NodeId, SiteId};
 
@@ -230,9 +231,9 @@ fn a_new_leader_does_not_wait_for_data_that_its_site_has_fetched_and_freed() {
             austin.create_directories(directory.as_bytes(), 0o755).await.unwrap();
             austin.write_file(path.as_bytes(), &fixture.generate_bytes(MIB)).await.unwrap();
             cluster.simulation.sleep(Duration::from_secs(2)).await;
-            // What a remote write displaces would be kept for as long as any earlier data is missing.
             fixture.create_client(MUNICH).write_file(path.as_bytes(), b"inline").await.unwrap();
         }
+        release_recovery_window(&cluster.administrator, MUNICH, AUSTIN, Duration::from_secs(10)).await.unwrap();
         assert!(fixture.measure_collected_mib(MUNICH).await.iter().all(|&mib| mib < 4));
 
         cluster.layout.list_nodes(MUNICH).for_each(|node| cluster.restart_node(node));
@@ -242,7 +243,7 @@ fn a_new_leader_does_not_wait_for_data_that_its_site_has_fetched_and_freed() {
 }
 
 #[test]
-fn a_deletion_at_another_site_makes_room_for_the_data_that_precedes_it() {
+fn a_released_deletion_of_another_site_makes_room_for_the_data_that_precedes_it() {
     run_test(23, async |fixture| {
         for node in fixture.cluster.layout.list_nodes(MUNICH) {
             fixture.cluster.get_storage(node).chunks.disk.set_capacity(16 << 20);
@@ -253,6 +254,7 @@ fn a_deletion_at_another_site_makes_room_for_the_data_that_precedes_it() {
         client.write_file(b"b", &fixture.generate_bytes(10 * MIB)).await.unwrap();
         client.remove_file(Inode::ROOT, b"a").await.unwrap();
         fixture.cluster.simulation.sleep(Duration::from_secs(40)).await;
+        release_recovery_window(&fixture.cluster.administrator, MUNICH, AUSTIN, Duration::from_secs(10)).await.unwrap();
         fixture.cluster.wait_for_replication().await;
     });
 }

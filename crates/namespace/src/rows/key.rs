@@ -473,7 +473,7 @@ pub(crate) mod ranges {
 
     /// The key ranges of a data shard that hold every row for which [`crate::rows::list_row_manifests`] is not empty.
     pub fn list_manifest_ranges() -> Vec<KeyRange> {
-        [FILE, TOMBSTONE, VERSION, RETAINED, DISPLACED].map(|tag| KeyRange::with_prefix([tag])).into()
+        [FILE, TOMBSTONE, VERSION, RETAINED, DISPLACED, TOUCHED].map(|tag| KeyRange::with_prefix([tag])).into()
     }
 
     /// The `Unlinked` rows of a directory from the name hash `start` on.

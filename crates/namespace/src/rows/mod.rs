@@ -18,7 +18,7 @@
 //! | `Version` | `09` inode timestamp | [`Version`] other than the head, which the record's row holds | the inode's home |
 //! | `Expiry` | `0A` timestamp, a distinguishing inode | the inodes whose `Tombstone` was written at that timestamp | their home |
 //! | `Displaced` | `28` origin, timestamp, serial | a list of [`Displacement`] | that of the displaced records |
-//! | `Touched` | `2A` origin, timestamp, serial | a list of [`pandofs_protocol::Touch`] (see `touches`) | the home of their inodes |
+//! | `Touched` | `2A` origin, timestamp, serial | a list of [`Touch`] (see `touches`) | the home of their inodes |
 //! | `Retained`, `Incomplete` | `0B`, `0C` | only in data of version 1; a leader converts them to `Displaced` rows | the inode's home |
 //! | `SplitRequest` | `0D` directory that has grown too large | empty | the directory's home |
 //! | `LoggedMove` | `0E` slot | [`LoggedMove`] (see `merge::move_log`) | the moved record's |
@@ -65,7 +65,7 @@ use pandofs_chunks::Manifest;
 use pandofs_crdt::{
     DirectoryState, DiscardedMove, Entry, FileKind, FileRecord, Location, NameGroup, StateChange, Timestamp, Version,
 };
-use pandofs_protocol::Displacement;
+use pandofs_protocol::{Displacement, Touch};
 use pandofs_runtime::codec::{Extensions, decode, encode};
 use pandofs_runtime::probe;
 use pandofs_store::Row;
@@ -189,6 +189,9 @@ pub fn list_row_manifests(key: &[u8], value: &[u8]) -> Vec<Manifest> {
         Some(RowKey::Displaced { .. }) => {
             let displacements: Vec<Displacement> = decode_stored(value);
             displacements.into_iter().filter_map(|each| Some(each.version?.manifest)).collect()
+        }
+        Some(RowKey::Touched { .. }) => {
+            decode_stored::<Vec<Touch>>(value).into_iter().map(|touch| touch.version.manifest).collect()
         }
         Some(RowKey::Retained { .. }) => vec![decode_stored::<crate::retention::RetainedVersion>(value).manifest],
         _ => Vec::new(),

@@ -54,7 +54,7 @@ pub async fn assert_collected(cluster: &SimulatedCluster) {
         assert_eq!(list_variable_keys(cluster, site).await, [], "{site:?}");
         assert_eq!(Session::open(cluster, site.0).get_statistics().await.tombstone_count, 0);
     }
-    cluster.simulation.sleep(NodeOptions::default().store.retention_time).await;
+    cluster.simulation.sleep(NodeOptions::default().store.rewrite_window).await;
     for site in cluster.layout.list_sites() {
         let mut keys = list_rows(cluster, site).await.into_iter().filter_map(|(key, _)| RowKey::decode(&key));
         assert_eq!(keys.find(|key| matches!(key, RowKey::Displaced { .. } | RowKey::Touched { .. })), None, "{site:?}");

@@ -21,6 +21,7 @@ mod retire;
 mod revoke;
 mod server;
 mod site;
+mod snapshot;
 mod status;
 mod sync;
 
@@ -41,6 +42,8 @@ pub enum Command {
     Conflicts(conflicts::ConflictsCommand),
     #[command(subcommand)]
     Incomplete(incomplete::IncompleteCommand),
+    #[command(subcommand)]
+    Snapshot(snapshot::SnapshotCommand),
     #[command(subcommand)]
     Node(node::NodeCommand),
     #[command(subcommand)]
@@ -66,6 +69,7 @@ impl Command {
             Self::Monitor(command) => command.run(),
             Self::Conflicts(command) => command.run(),
             Self::Incomplete(command) => command.run(),
+            Self::Snapshot(command) => command.run(),
             Self::Node(command) => command.run(),
             Self::Site(command) => command.run(),
             Self::Certificate(command) => command.run(),

@@ -13,14 +13,16 @@ use pandofs_dev::UsageError;
 use pandofs_fuse::ReplicationError;
 use pandofs_monitor::format_duration;
 use pandofs_progress::{SITE_QUERY_TIMEOUT, list_active_sites};
-use pandofs_progress::{get_site_progress, wait_for_all_origins};
+use pandofs_progress::{SyncedSite, get_site_progress, wait_for_all_origins};
 use pandofs_runtime_host::{Identity, run_with_router};
 use pandofs_store::import::list_unimported_sites;
 use pandofs_transport::{ShardRouter, SiteId};
+use serde::Serialize;
 
 use super::add_site::describe_unimported_sites;
 use crate::arguments::{load_cluster, parse_seconds};
 use crate::mounted_path::{MountedPath, open_for_any_access};
+use crate::output::print_json;
 
 const PROGRESS_INTERVAL: Duration = Duration::from_secs(1);
 
@@ -43,18 +45,35 @@ pub struct SyncCommand {
     /// Exit with status 1 after this time
     #[arg(long, value_name = "SECONDS", default_value = "60", value_parser = parse_seconds)]
     timeout: Duration,
+    /// Print the result for each site as JSON
+    #[arg(long)]
+    json: bool,
+}
+
+#[derive(Serialize)]
+struct SyncReport {
+    sites: Vec<SiteReport>,
+}
+
+#[derive(Serialize)]
+struct SiteReport {
+    name: String,
+    is_exact: bool,
 }
 
 impl SyncCommand {
     pub fn run(self) -> Result<()> {
-        match (&self.path, &self.cluster) {
+        let sites = match (&self.path, &self.cluster) {
             (Some(path), _) => self.sync_mount(path),
             (_, Some(cluster_path)) => self.sync_cluster(cluster_path),
             (None, None) => unreachable!("the group `source` is required"),
-        }
+        }?;
+        let sites = sites.into_iter().map(|(name, is_exact)| SiteReport { name, is_exact }).collect();
+        if self.json { print_json(&SyncReport { sites }) } else { Ok(()) }
     }
 
-    fn sync_mount(&self, path: &Path) -> Result<()> {
+    /// Returns the name of each target, and whether its state is exact.
+    fn sync_mount(&self, path: &Path) -> Result<Vec<(String, bool)>> {
         let mounted = MountedPath::open_mount(&path.canonicalize().unwrap_or_else(|_| path.into()))?;
         if mounted.path.is_file() {
             match open_for_any_access(path) {
@@ -72,7 +91,7 @@ impl SyncCommand {
         })
     }
 
-    fn sync_cluster(&self, cluster_path: &Path) -> Result<()> {
+    fn sync_cluster(&self, cluster_path: &Path) -> Result<Vec<(String, bool)>> {
         let cluster = load_cluster(cluster_path)?;
         let targets = self.site_names.iter().map(|name| cluster.find_site(name)).collect::<Result<Vec<_>, _>>()?;
         run_with_router(&cluster, Identity::Administrator, async |router| {
@@ -92,7 +111,8 @@ impl SyncCommand {
             let timeout = deadline.saturating_sub(router.runtime.get_monotonic_time());
             router.runtime.spawn(report_lag(router.clone(), sites.clone(), targets.clone()));
             let result = wait_for_all_origins(&router, &sites, &targets, timeout).await;
-            result.map_err(|error| {
+            let describe_site = |each: SyncedSite| (router.layout.get_site_name(each.site).into(), each.is_exact);
+            result.map(|sites| sites.into_iter().map(describe_site).collect()).map_err(|error| {
                 let cause = error.describe_cause(cluster.get_layout());
                 if error.is_timeout() { self.create_timeout_error(&cause) } else { anyhow!(cause) }
             })

@@ -1,23 +1,23 @@
 //! Fetches the attachments that one origin has published on one shard.
 //!
-//! One task serves all pending versions of a subject. Once they are merged, it fetches only what the subject's rows need
-//! now, which completes all of them. So the transfers follow the live data, not the number of versions.
+//! One task serves all pending versions of a subject. Once they are merged, it fetches only what the subject's rows and the
+//! pending recovery points need, which completes all of them. So the transfers follow the live data, not the number of versions.
 
 use std::cell::{Cell, RefCell};
-use std::ops::Range;
 use std::pin::pin;
 use std::rc::Rc;
+use std::slice;
 use std::time::Duration;
 
 use bytes::Bytes;
 use futures_util::future::{Either, select, try_join_all};
+use pandofs_data_sync::VersionKey;
 use pandofs_runtime::probe;
 use pandofs_transport::SiteId;
 use tokio::sync::{Mutex, Notify, Semaphore, SemaphorePermit};
 
-use super::discard::DiscardedVersions;
-use super::gaps::AWAITED_POSITION_DELAY;
-use super::queue::{EntryKey, Queue};
+use super::point_needs::PointNeeds;
+use super::queue::{EntryKey, PendingItem, Queue};
 use super::{AttachmentData, AttachmentProgress, FetchError, NeededVersion};
 use crate::Store;
 use crate::shard::leader::Leader;
@@ -37,11 +37,15 @@ const OLD_VERSION_AGE: Duration = Duration::from_secs(5);
 const RETRY_DELAY: Duration = Duration::from_millis(500);
 /// The fetches that are repeated per [`RETRY_DELAY`] while none of them succeeds.
 const RETRY_COUNT: usize = 128;
+/// About the interval between two polls, which tell of new points.
+const POINT_POLL_INTERVAL: Duration = Duration::from_millis(50);
 const SCAN_POLL_INTERVAL: Duration = Duration::from_millis(10);
 
 pub(super) struct SizeClass {
     pub queue: Rc<RefCell<Queue>>,
     slots: Semaphore,
+    /// Each running fetch of a version that only a point needs holds a reference.
+    point_fetches: Rc<()>,
 }
 
 impl SizeClass {
@@ -61,36 +65,18 @@ struct Plan {
     versions: Vec<NeededVersion>,
     /// Suffices as well, if `versions` replace the origin's last version with those of other sites.
     alternative: Option<Vec<NeededVersion>>,
-    discarded: DiscardedVersions,
+    /// Imported versions that are needed only if the origin still holds them.
+    optional_versions: Vec<NeededVersion>,
+    points: PointNeeds,
     is_purge_expected: bool,
-    /// Set if only open handles need `versions`: the gap that remains if the origin has freed them.
-    purge_gap: Option<Range<u64>>,
+    /// Whether only open handles need `versions`, so that they are skipped if the origin has freed them.
+    is_purge_due: bool,
 }
 
 impl Plan {
     fn list_fetched_versions(&self) -> impl Iterator<Item = &NeededVersion> + Clone {
-        self.versions.iter().chain(self.discarded.list_fetched_versions())
-    }
-
-    /// Whether this plan ends the running fetch of `versions`. Without `may_abandon`, that cannot happen repeatedly.
-    fn supersedes_fetch<'a>(
-        &self,
-        mut versions: impl Iterator<Item = &'a NeededVersion>,
-        running_plan: Option<&Plan>,
-        may_abandon: bool,
-    ) -> bool {
-        let is_needed =
-            |version: &NeededVersion| self.list_fetched_versions().any(|each| each.descriptor == version.descriptor);
-        may_abandon && !versions.any(is_needed)
-            || self.list_fetched_versions().next().is_none()
-            || self.is_optional() != running_plan.is_some_and(Plan::is_optional)
-            || self.discarded.list_fetched_versions().next().is_none()
-                && running_plan.is_some_and(|running| !running.discarded.list_fetched_versions().all(is_needed))
-    }
-
-    /// Whether it has the lowest priority, and so takes no slot.
-    fn is_optional(&self) -> bool {
-        self.versions.is_empty() && self.discarded.has_only_deletions()
+        let point_version = self.points.version.iter().map(|(version, _)| version);
+        self.versions.iter().chain(&self.optional_versions).chain(point_version)
     }
 
     fn find_class_index(&self) -> usize {
@@ -104,8 +90,6 @@ enum Attempt {
     },
     /// The caller repeats it at once.
     Postponed,
-    /// The versions that it was fetching have been replaced.
-    Abandoned,
     Failed,
 }
 
@@ -131,6 +115,7 @@ impl Fetcher {
         let classes = std::array::from_fn(|index| SizeClass {
             queue: queues[index].clone(),
             slots: Semaphore::new(SIZE_CLASSES[index].1),
+            point_fetches: Rc::default(),
         });
         Self {
             store,
@@ -158,18 +143,13 @@ impl Fetcher {
     /// Returns when the entry `key` has no items left.
     pub async fn fetch_entry(&self, class_index: usize, key: EntryKey) {
         let class = &self.classes[class_index];
-        // Abandoning every replaced version would starve a subject that changes faster than it is transferred.
-        let (mut has_failed, mut may_abandon) = (false, true);
+        let mut has_failed = false;
         let purge_deadline = self.leader.runtime.get_monotonic_time() + PURGE_TIMEOUT;
         loop {
-            let through = match self.run_attempt(class_index, key, may_abandon, purge_deadline).await {
+            let through = match self.run_attempt(class_index, key, purge_deadline).await {
                 Attempt::Completed { .. } if class.queue.borrow_mut().invalid_plans.remove(&key) => continue,
                 Attempt::Completed { through } => through,
                 Attempt::Postponed => continue,
-                Attempt::Abandoned => {
-                    may_abandon = false;
-                    continue;
-                }
                 Attempt::Failed => {
                     has_failed = true;
                     self.wait_for_retry().await;
@@ -179,14 +159,14 @@ impl Fetcher {
             if has_failed {
                 self.retry_succeeded.notify_waiters();
             }
-            (has_failed, may_abandon) = (false, true);
-            self.add_copy_gaps(&class.queue.borrow(), key, through);
+            has_failed = false;
+            let is_skipped =
+                |item: &PendingItem| (self.imported + 1..=through).contains(&item.timestamp) && !item.is_fetched;
+            if matches!(key, EntryKey::Subject(_)) && class.queue.borrow().get_entry(key).items.iter().any(is_skipped) {
+                self.get_progress().skipped_at.set(self.leader.clock.generate_timestamp());
+            }
             let was_full = class.queue.borrow().is_full();
             let has_items = class.queue.borrow_mut().complete_items(key, through);
-            // A large version that is already replaced can be a fragment, which is no substitute for what it has displaced.
-            if has_items && class_index > 0 {
-                self.get_progress().skipped.update(|skipped| skipped.max(through));
-            }
             self.publish_progress();
             if was_full {
                 self.get_progress().scan_unblocked.notify_one();
@@ -197,13 +177,7 @@ impl Fetcher {
         }
     }
 
-    async fn run_attempt(
-        &self,
-        class_index: usize,
-        key: EntryKey,
-        may_abandon: bool,
-        purge_deadline: Duration,
-    ) -> Attempt {
+    async fn run_attempt(&self, class_index: usize, key: EntryKey, purge_deadline: Duration) -> Attempt {
         let class = &self.classes[class_index];
         let mut slot = class.acquire_slot().await;
         let first_timestamp = class.queue.borrow().get_entry(key).get_first_timestamp();
@@ -217,57 +191,109 @@ impl Fetcher {
             slot = self.classes[index].acquire_slot().await;
             plan = self.create_plan(class, key).await;
         }
-        let Some(plan) = plan else { return self.fetch_newest(class, key, slot, may_abandon).await };
-        let now = self.leader.runtime.get_monotonic_time();
-        if plan.is_purge_expected && now < purge_deadline
-            || plan.discarded.has_gap() && now < self.leader.started_at + AWAITED_POSITION_DELAY
+        let Some(plan) = plan else { return self.fetch_newest(class, key, slot).await };
+        if let (EntryKey::Subject(subject), Some((version, is_own_point))) = (key, &plan.points.version) {
+            return Box::pin(self.fetch_point_version(class, subject, version, *is_own_point)).await;
+        }
+        if plan.is_purge_expected && self.leader.runtime.get_monotonic_time() < purge_deadline
+            || !plan.versions.is_empty() && plan.versions.iter().all(|version| self.should_wait_for_points(version))
         {
             drop(slot);
             self.leader.runtime.sleep(PURGE_POLL_INTERVAL).await;
             return Attempt::Postponed;
         }
-        if plan.versions.is_empty() {
-            probe!("store.dead_attachment_skipped");
-            self.get_progress().skipped.update(|skipped| skipped.max(plan.through));
-        }
-        let _slot = (!plan.is_optional()).then_some(slot);
-        let fetch = self.execute_plan(&plan);
-        match self
-            .fetch_unless_replaced(class, key, plan.list_fetched_versions(), Some(&plan), fetch, may_abandon)
-            .await
-        {
-            None => Attempt::Abandoned,
-            Some(true) => Attempt::Completed { through: plan.through },
+        probe!("store.dead_attachment_skipped" if plan.versions.is_empty());
+        let fetch = self.execute_plan(class, key, &plan);
+        match self.fetch_unless_replaced(class, key, plan.list_fetched_versions(), fetch).await {
+            None => Attempt::Postponed,
             Some(false) => Attempt::Failed,
+            Some(true) => {
+                let Some(first_undecided) = plan.points.first_undecided else {
+                    return Attempt::Completed { through: plan.through };
+                };
+                drop(slot);
+                self.leader.runtime.sleep(POINT_POLL_INTERVAL).await;
+                Attempt::Completed { through: plan.through.min(first_undecided - 1) }
+            }
         }
     }
 
-    /// Returns whether the site holds what `plan` needs. It has then recorded the gaps.
-    async fn execute_plan(&self, plan: &Plan) -> bool {
-        let Some(mut gaps) = Box::pin(self.fetch_discarded_versions(&plan.discarded)).await else { return false };
-        let mut is_fetched = false;
-        for versions in [&plan.versions].into_iter().chain(&plan.alternative) {
-            is_fetched = is_fetched || self.fetch_versions(versions, false).await;
+    /// Whether `version` is large and in no point yet, while versions of its class are replaced before they arrive. Its transfer
+    /// would only queue behind theirs, and would then keep the link for some seconds after its own replacement.
+    fn should_wait_for_points(&self, version: &NeededVersion) -> bool {
+        let (class_index, directive) =
+            (SizeClass::find_index(version.byte_count), self.get_progress().directive.borrow());
+        class_index > 0
+            && version.writer == self.origin
+            && Rc::strong_count(&self.classes[class_index].point_fetches) > 1
+            && directive.list_incomplete_points().all(|point| point.position < version.timestamp)
+    }
+
+    /// Returns whether the site holds what the rows need by `plan`.
+    async fn execute_plan(&self, class: &SizeClass, key: EntryKey, plan: &Plan) -> bool {
+        if !Box::pin(self.fetch_obtainable_versions(&plan.optional_versions)).await {
+            return false;
         }
-        if !is_fetched {
-            if plan.purge_gap.is_none() || Box::pin(self.fetch_obtainable_versions(&plan.versions)).await.is_none() {
+        for versions in [&plan.versions].into_iter().chain(&plan.alternative) {
+            if self.fetch_and_record(class, key, versions).await {
+                return true;
+            }
+        }
+        plan.is_purge_due && Box::pin(self.fetch_obtainable_versions(&plan.versions)).await
+    }
+
+    /// Fetches those of `versions` that the origin still holds, and returns whether it has.
+    async fn fetch_obtainable_versions(&self, versions: &[NeededVersion]) -> bool {
+        for version in versions {
+            if !self.fetch_versions(slice::from_ref(version), false).await
+                && !self.is_missing_at_origin(version.descriptor.clone()).await
+            {
                 return false;
             }
-            self.get_progress().skipped.update(|skipped| skipped.max(plan.through));
-            gaps.extend(plan.purge_gap.clone());
         }
-        gaps.into_iter().for_each(|gap| self.get_progress().gaps.borrow_mut().add_gap(gap));
         true
     }
 
-    /// For an entry whose rows do not tell what is needed: it is not merged yet, or has no subject.
-    async fn fetch_newest(
+    /// An unobtainable version keeps its points incomplete until the topology leader has removed them.
+    async fn fetch_point_version(
         &self,
         class: &SizeClass,
-        key: EntryKey,
-        slot: SemaphorePermit<'_>,
-        may_abandon: bool,
+        subject: u64,
+        version: &NeededVersion,
+        is_own_point: bool,
     ) -> Attempt {
+        let _point_fetch = class.point_fetches.clone();
+        let (key, versions) = (EntryKey::Subject(subject), slice::from_ref(version));
+        let fetch = self.fetch_and_record(class, key, versions);
+        if self.fetch_unless_replaced(class, key, versions.iter(), fetch).await != Some(false) {
+            return Attempt::Postponed;
+        }
+        if !is_own_point || self.is_unobtainable(version).await {
+            probe!("store.point_version_unobtainable");
+            class.queue.borrow_mut().record_unobtainable(VersionKey { position: version.timestamp, subject });
+        }
+        Attempt::Failed
+    }
+
+    /// Whether the origin has freed `version`, or does not answer and the sites that could relay it have skipped it.
+    pub async fn is_unobtainable(&self, version: &NeededVersion) -> bool {
+        let has_relay_passed =
+            || self.leader.streams.directive.borrow().relay_complete.get(self.origin) >= version.timestamp;
+        self.data.is_attachment_missing(version.descriptor.clone(), self.origin).await.unwrap_or_else(has_relay_passed)
+    }
+
+    async fn fetch_and_record(&self, class: &SizeClass, key: EntryKey, versions: &[NeededVersion]) -> bool {
+        let is_fetched = self.fetch_versions(versions, false).await;
+        if is_fetched && let EntryKey::Subject(subject) = key {
+            for version in versions.iter().filter(|each| each.writer == self.origin && each.timestamp > self.imported) {
+                class.queue.borrow_mut().record_fetch(VersionKey { position: version.timestamp, subject });
+            }
+        }
+        is_fetched
+    }
+
+    /// For an entry whose rows do not tell what is needed: it is not merged yet, or has no subject.
+    async fn fetch_newest(&self, class: &SizeClass, key: EntryKey, slot: SemaphorePermit<'_>) -> Attempt {
         let (newest, first_timestamp, item_count) = {
             let queue = class.queue.borrow();
             let entry = queue.get_entry(key);
@@ -279,11 +305,15 @@ impl Fetcher {
             self.get_progress().wait_for_merge(first_timestamp).await;
             return Attempt::Postponed;
         }
+        if self.should_wait_for_points(&newest) {
+            drop(slot);
+            self.leader.runtime.sleep(PURGE_POLL_INTERVAL).await;
+            return Attempt::Postponed;
+        }
         let (descriptor, versions) = (newest.descriptor.clone(), [newest]);
-        let fetch = self.fetch_versions(&versions, false);
-        let Some(is_fetched) = self.fetch_unless_replaced(class, key, versions.iter(), None, fetch, may_abandon).await
-        else {
-            return Attempt::Abandoned;
+        let fetch = self.fetch_and_record(class, key, &versions);
+        let Some(is_fetched) = self.fetch_unless_replaced(class, key, versions.iter(), fetch).await else {
+            return Attempt::Postponed;
         };
         drop(slot);
         match key {
@@ -332,18 +362,10 @@ impl Fetcher {
         let is_retired = |site| self.leader.streams.directive.borrow().retirements.get_final_cut(site).is_some();
         let can_be_lost = |writer| is_retired(writer) || is_retired(self.origin);
         let needs = self.data.list_needs(&self.leader.table, id, &related_ids, &can_be_lost);
-        let mut discarded = self.find_discarded_versions(id, &queue, through, &needs);
+        let last_index = merged_items.count() - 1;
+        let optional_versions = self.list_removed_imports(id, queue.get_entry(key), &needs);
+        let points = self.find_point_needs(id, &mut queue, through, &needs);
         queue.retain_related_ids(key, through, &needs.related_ids);
-        // What precedes a truncation does not depend on the later versions, so an exempt position need not wait for those.
-        if let Some(through) = discarded.find_first_exempt()
-            && first_timestamp > self.imported
-            && through < last_timestamp
-            && queue.lifetimes.is_removed((id, through))
-            && needs.versions.iter().all(|version| version.writer == self.origin && version.timestamp > through)
-        {
-            discarded.defer_later_versions(through);
-            return Some(Plan { through, discarded, ..Plan::default() });
-        }
 
         let is_last = |version: &NeededVersion| {
             (version.writer, version.timestamp) == (self.origin, last_timestamp)
@@ -356,9 +378,16 @@ impl Fetcher {
         let (versions, alternative) = if first_timestamp <= self.imported {
             (needs.versions, None)
         } else if has_later_version || own_versions.iter().any(is_last) || own_versions.len() == needs.versions.len() {
-            own_versions.retain(|version| !self.delegate_to_writer(id, version));
+            let items = &queue.get_entry(key).items;
+            let is_fetched = |version: &NeededVersion| {
+                version.writer == self.origin
+                    && items.iter().any(|item| item.is_fetched && item.timestamp == version.timestamp)
+            };
+            own_versions.retain(|version| !is_fetched(version) && !self.delegate_to_writer(id, version));
             (own_versions, None)
         } else {
+            // Another site has replaced the origin's last version, and a point needs one of the two.
+            queue.set_needed_until(key, last_index, u64::MAX);
             let is_merged = newest.timestamp == last_timestamp;
             own_versions.push(newest);
             (needs.versions, is_merged.then_some(own_versions))
@@ -367,15 +396,15 @@ impl Fetcher {
             |timestamp| Duration::from_nanos(self.leader.clock.generate_timestamp().saturating_sub(timestamp));
         let is_purge_expected =
             !versions.is_empty() && needs.deleted_at.is_some_and(|timestamp| get_age(timestamp) < PURGE_TIMEOUT);
-        let purge_gap = needs.is_purge_due.then_some(first_timestamp..discarded.gap_end);
         // A later item can have been merged before the scan reaches it, and the plan lacks its related subject.
         Some(Plan {
             through: through.min(queue.scanned),
             versions,
             alternative,
-            discarded,
+            optional_versions,
+            points,
             is_purge_expected,
-            purge_gap,
+            is_purge_due: needs.is_purge_due,
         })
     }
 
@@ -430,27 +459,24 @@ impl Fetcher {
         class: &SizeClass,
         key: EntryKey,
         versions: impl Iterator<Item = &NeededVersion> + Clone,
-        running_plan: Option<&Plan>,
         fetch: impl Future<Output = bool>,
-        may_abandon: bool,
     ) -> Option<bool> {
         let is_small = versions.clone().all(|version| SizeClass::find_index(version.byte_count) == 0);
         let now = self.leader.runtime.get_wall_time();
         let is_old =
             |version: &NeededVersion| Duration::from_nanos(now.saturating_sub(version.timestamp)) > OLD_VERSION_AGE;
         let is_small_and_old = is_small && versions.clone().all(is_old);
-        let may_abandon = may_abandon || is_small_and_old;
         let last_timestamp = class.queue.borrow().get_entry(key).get_last_timestamp();
         let is_replaced = || class.queue.borrow().is_replaced(key, last_timestamp);
-        // The deletions between two waiting `sync` calls expire only after the first has ended, so this limits the rate of calls.
-        let can_expire = running_plan.is_some_and(Plan::is_optional);
-        let interval = if is_small_and_old || can_expire { SMALL_RECHECK_INTERVAL } else { RECHECK_INTERVAL };
+        let interval = if is_small_and_old { SMALL_RECHECK_INTERVAL } else { RECHECK_INTERVAL };
         let wait_for_replacement = async {
             loop {
                 self.leader.runtime.sleep(interval).await;
                 if (!is_small_and_old || is_replaced())
                     && let Some(plan) = Box::pin(self.create_plan(class, key)).await
-                    && plan.supersedes_fetch(versions.clone(), running_plan, may_abandon)
+                    && !versions
+                        .clone()
+                        .any(|version| plan.list_fetched_versions().any(|each| each.descriptor == version.descriptor))
                 {
                     return;
                 }
@@ -474,7 +500,7 @@ impl Fetcher {
         result.is_ok()
     }
 
-    async fn wait_for_retry(&self) {
+    pub async fn wait_for_retry(&self) {
         let wait_for_slot = async {
             let _slot = self.retry_slots.acquire().await;
             self.leader.runtime.sleep(RETRY_DELAY).await;

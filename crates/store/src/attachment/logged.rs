@@ -1,20 +1,21 @@
 //! The attachments that the logs keep from being collected.
 //!
 //! An operation of another site counts until it is merged. One of this site counts until its log is trimmed, which is when
-//! every other site holds its data or has ceased to refer to it. Until then that site can have to fetch a version that is
+//! every other site has settled past it. Until then that site can have to fetch a version that is
 //! overwritten here, or can turn it into a file of its own.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use bytes::Bytes;
 use futures_util::future::try_join_all;
+use pandofs_data_sync::{VersionKey, VersionLedger};
 use pandofs_progress::wait_for_merges;
-use pandofs_runtime::HashMap;
 use pandofs_storage::KeyRange;
 use pandofs_transport::{ShardId, SiteId};
 
-use super::Attachments;
-use crate::replication::log::decode_items;
+use super::{Attachments, record_operation};
+use crate::replication::log::{Item, decode_items};
 use crate::shard::rows::{MERGE_STATE_KEY, MergeState, Series, decode_stored};
 use crate::{Attachment, Row, SiteSnapshot, SnapshotError, Store, VersionVector};
 
@@ -63,9 +64,25 @@ impl UnmergedOperations {
     }
 }
 
+async fn scan_log(
+    snapshot: &SiteSnapshot,
+    shard: ShardId,
+    origin: SiteId,
+    mut visit_item: impl FnMut(Item),
+) -> Result<(), SnapshotError> {
+    let mut range = Series::Log(origin).get_range(0, u64::MAX);
+    while let rows = snapshot.scan_page(shard, range.clone()).await?
+        && let Some((last_key, _)) = rows.last()
+    {
+        range = range.start_after(last_key);
+        rows.iter().flat_map(|(_, value)| decode_items(value.clone())).for_each(&mut visit_item);
+    }
+    Ok(())
+}
+
 impl Attachments {
-    pub fn get_retention_time(&self) -> Duration {
-        self.get_store().shards.options.retention_time
+    pub fn get_rewrite_window(&self) -> Duration {
+        self.get_store().shards.options.rewrite_window
     }
 
     /// The other sites that are not retired. This node must have a replica of the topology shard.
@@ -75,35 +92,43 @@ impl Attachments {
         store.shards.list_peer_sites().filter(|&site| retirements.get_final_cut(site).is_none()).collect()
     }
 
-    /// The descriptors of the versions that this site has replaced, but that were current at a barrier or awaited position of another.
+    /// The descriptors of the versions that this site has ended, but that a recovery point of another site can need.
     pub async fn list_awaited_versions(&self, snapshot: &SiteSnapshot) -> Result<Vec<Bytes>, SnapshotError> {
-        let (store, data, mut descriptors) = (self.get_store(), self.get_data(), Vec::new());
-        let list_positions = |peer| store.replication.gossip.borrow().list_exempt_positions(store.site, peer);
-        let positions = Vec::from_iter(self.list_active_peers().into_iter().flat_map(list_positions));
-        let Some(&last_position) = positions.iter().max() else { return Ok(descriptors) };
+        let (store, data, mut descriptors) = (self.get_store(), &**self.get_data(), Vec::new());
+        let describe_needs = |peer| store.replication.gossip.borrow().describe_peer_needs(store.site, peer);
+        let peer_needs = Vec::from_iter(self.list_active_peers().into_iter().map(describe_needs));
         for shard in store.router.layout.list_shards() {
-            let (mut range, mut current) = (Series::Log(store.site).get_range(0, u64::MAX), HashMap::default());
-            while let rows = snapshot.scan_page(shard, range.clone()).await?
-                && let Some((last_key, _)) = rows.last()
-            {
-                range = range.start_after(last_key);
-                for item in rows.iter().flat_map(|row| decode_items(row.1.clone())).filter(|item| !item.is_merge_record)
-                {
-                    if let Some((id, _)) = data.identify_replacement(&item.payload, &|id| current.contains_key(&id))
-                        && let Some((start, descriptor)) = current.remove(&id)
-                        && positions.iter().any(|position| (start..item.timestamp).contains(position))
-                    {
-                        descriptors.push(descriptor);
-                    }
-                    if let Some(attachment) = item.attachment.filter(|_| item.timestamp <= last_position)
-                        && let Some(subject) = data.identify_operation(&item.payload)
-                    {
-                        current.insert(subject.id, (item.timestamp, Bytes::copy_from_slice(&attachment.descriptor)));
-                    }
+            let mut ledger = VersionLedger::default();
+            scan_log(snapshot, shard, store.site, |item| {
+                record_operation(data, store.site, &item, &mut ledger, |_| true)
+            })
+            .await?;
+            let needed = BTreeSet::from_iter(peer_needs.iter().flat_map(|needs| ledger.list_needed_versions(needs)));
+            let is_needed = |position, subject| needed.contains(&VersionKey { position, subject });
+            let collect_descriptors = |Item { timestamp, payload, attachment, is_merge_record }| {
+                if is_merge_record {
+                    return;
                 }
+                let predecessor = data.identify_predecessor(&payload);
+                let predecessor = predecessor.filter(|each| is_needed(each.version.timestamp, each.subject_id));
+                let has_needed_subject =
+                    || data.identify_operation(&payload).is_some_and(|each| is_needed(timestamp, each.id));
+                let written = attachment.filter(|_| has_needed_subject()).map(|attachment| attachment.descriptor);
+                let found = written.into_iter().chain(predecessor.map(|each| each.version.descriptor));
+                descriptors.extend(found.map(|descriptor| Bytes::copy_from_slice(&descriptor)));
+            };
+            if !needed.is_empty() {
+                scan_log(snapshot, shard, store.site, collect_descriptors).await?;
             }
         }
         Ok(descriptors)
+    }
+
+    /// Call on the topology leader when the stored leases of `peer` cover all handles that were open at the monotonic `covered_time`.
+    pub fn record_lease_listing(&self, peer: SiteId, covered_time: Duration) {
+        let store = self.get_store();
+        let now = store.router.runtime.get_monotonic_time();
+        store.replication.gossip.borrow_mut().record_lease_listing(store.site, peer, covered_time, now);
     }
 
     /// Returns true once every other site has merged all that was written before the call, and this site has merged what

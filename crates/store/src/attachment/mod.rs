@@ -3,15 +3,13 @@
 //! The store knows an attachment only by its descriptor. An [`AttachmentData`] moves and keeps the bytes.
 
 mod damage;
-mod discard;
+mod discard_fetches;
 mod epoch;
 mod fetcher;
-mod gaps;
-mod lifetimes;
 mod logged;
+mod point_needs;
 mod progress;
 mod queue;
-mod release;
 mod scanner;
 
 use std::cell::OnceCell;
@@ -19,6 +17,7 @@ use std::collections::BTreeSet;
 use std::rc::{Rc, Weak};
 
 use bytes::Bytes;
+use pandofs_data_sync::{Ending, VersionKey, VersionLedger};
 use pandofs_runtime::LocalBoxFuture;
 use pandofs_storage::Table;
 use pandofs_transport::{ShardId, SiteId};
@@ -28,10 +27,8 @@ pub(crate) use self::damage::AuditValidity;
 pub use self::damage::Damage;
 pub use self::epoch::{ShardEpoch, find_attachment_epoch};
 use self::fetcher::Fetcher;
-pub(crate) use self::gaps::{EXEMPT_POSITION_COUNT, GapTracker, list_positions};
 pub use self::logged::UnmergedOperations;
 pub(crate) use self::progress::AttachmentProgress;
-pub(crate) use self::release::{AgeTracker, FetchReport, ReleaseTracker};
 use crate::replication::log::{Item, read_segment};
 use crate::shard::leader::Leader;
 use crate::{Store, StoreError, VersionVector};
@@ -71,19 +68,6 @@ pub struct Subject {
     pub related_id: Option<u64>,
 }
 
-/// How an operation replaces the version of a subject.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum ReplacementKind {
-    /// By a version of the same subject, which is a substitute unless it is smaller.
-    Edit,
-    /// By the version of another subject.
-    Rename,
-    /// By nothing, or by what can be a fragment. Successive versions of one path have the same `path_id`, unless a directory
-    /// of it was replaced. If they were deleted, they then still have the same `name_id`, as unrelated ones can.
-    /// With `has_remote_path`, the directory belongs to another shard than the subject, and so can a rewrite.
-    Discard { path_id: u64, name_id: Option<u64>, has_remote_path: bool },
-}
-
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct NeededVersion {
     pub writer: SiteId,
@@ -91,6 +75,23 @@ pub struct NeededVersion {
     pub timestamp: u64,
     pub descriptor: Bytes,
     pub byte_count: u64,
+}
+
+impl NeededVersion {
+    /// Copies the descriptor, which would otherwise keep a whole row of the inbox in memory.
+    fn into_detached(self) -> Self {
+        Self { descriptor: Bytes::copy_from_slice(&self.descriptor), ..self }
+    }
+}
+
+/// A discarded version whose path an operation gives to another subject.
+pub struct NamedPredecessor {
+    /// That of the discarded version.
+    pub subject_id: u64,
+    pub version: NeededVersion,
+    pub successor_id: u64,
+    /// Whether the operation creates the successor, and so shows its size.
+    pub is_creation: bool,
 }
 
 /// What the rows of a subject and of its related subjects refer to.
@@ -123,17 +124,13 @@ pub trait AttachmentData {
     }
 
     /// The id of the subject whose version an operation overwrites or deletes, if it passes `is_relevant`. It runs for every
-    /// operation while any attachment is pending.
-    fn identify_replacement(
-        &self,
-        _payload: &[u8],
-        _is_relevant: &dyn Fn(u64) -> bool,
-    ) -> Option<(u64, ReplacementKind)> {
+    /// operation.
+    fn identify_ending(&self, _payload: &[u8], _is_relevant: &dyn Fn(u64) -> bool) -> Option<(u64, Ending)> {
         None
     }
 
-    /// The `path_id` and `name_id` of the name that an operation gives to a subject.
-    fn identify_new_path(&self, _payload: &[u8]) -> Option<(u64, u64)> {
+    /// It runs for every operation.
+    fn identify_predecessor(&self, _payload: &[u8]) -> Option<NamedPredecessor> {
         None
     }
 
@@ -154,6 +151,11 @@ pub trait AttachmentData {
         SubjectNeeds::default()
     }
 
+    /// Whether the subject `id` was not deleted, and can have had the version with this writer and timestamp, as of `commit_timestamp`.
+    fn had_version(&self, _table: &Table, _id: u64, _version: (SiteId, u64), _commit_timestamp: u64) -> bool {
+        true
+    }
+
     /// Whether `site` does not hold all data behind `descriptor` durably. `None` if it does not answer.
     fn is_attachment_missing(&self, _descriptor: Bytes, _site: SiteId) -> LocalBoxFuture<'static, Option<bool>> {
         Box::pin(std::future::ready(Some(false)))
@@ -163,6 +165,37 @@ pub trait AttachmentData {
 /// `imported` is the timestamp up to which the items of the inbox stand for imported rows.
 fn identify_subject(data: &dyn AttachmentData, item: &Item, imported: u64) -> Option<Subject> {
     if item.timestamp <= imported { data.identify_row(&item.payload) } else { data.identify_operation(&item.payload) }
+}
+
+/// Gives one item of the log of `origin` to a ledger of the versions whose sizes pass `is_tracked`.
+fn record_operation(
+    data: &dyn AttachmentData,
+    origin: SiteId,
+    item: &Item,
+    ledger: &mut VersionLedger,
+    is_tracked: impl Fn(u64) -> bool,
+) {
+    if item.is_merge_record {
+        return;
+    }
+    let byte_count = item.attachment.as_ref().map(|attachment| attachment.byte_count);
+    let create_key = |subject| VersionKey { position: item.timestamp, subject };
+    if let Some((subject, ending)) = data.identify_ending(&item.payload, &|subject| ledger.has_subject(subject)) {
+        ledger.end_version(create_key(subject), ending, byte_count.unwrap_or(0));
+    }
+    if let Some(NamedPredecessor { subject_id, version, successor_id, is_creation }) =
+        data.identify_predecessor(&item.payload)
+        && version.writer == origin
+        && is_tracked(version.byte_count)
+    {
+        let predecessor = VersionKey { position: version.timestamp, subject: subject_id };
+        ledger.add_predecessor(create_key(successor_id), predecessor, byte_count.or(is_creation.then_some(0)));
+    }
+    if let Some(byte_count) = byte_count.filter(|&byte_count| is_tracked(byte_count))
+        && let Some(subject) = data.identify_operation(&item.payload)
+    {
+        ledger.add_version(create_key(subject.id), byte_count);
+    }
 }
 
 /// The attachments of one node's store.
@@ -184,7 +217,7 @@ impl Attachments {
     pub(crate) fn start_fetching(&self, leader: &Rc<Leader>, origin: SiteId) {
         let (store, data, shard_leader) = (self.get_store(), self.get_data().clone(), leader.clone());
         // The caller can be applying an entry, and so have borrowed the replica.
-        leader.spawn(async move { Fetcher::new(store, data, shard_leader, origin).scan_inbox().await });
+        leader.spawn(async move { Fetcher::new(store, data, shard_leader, origin).run().await });
     }
 
     /// For each origin, the timestamp up to which the data that its operations have displaced is no longer needed as a
@@ -198,10 +231,13 @@ impl Attachments {
             return releasable;
         }
         // A local change matters for as long as anything that another site has displaced before it is retained.
-        let limits =
-            store.shards.list_peer_sites().map(|origin| (releasable.get(origin), directive.merged.get(origin)));
+        let limits = store
+            .shards
+            .list_peer_sites()
+            .filter(|&origin| !directive.retirements.is_recovered(origin, directive.complete.get(origin)))
+            .map(|origin| (releasable.get(origin), directive.merged.get(origin)));
         let limits = limits.filter_map(|(released, merged)| (released < merged).then_some(released));
-        let aged_time = leader.runtime.get_monotonic_time().checked_sub(store.shards.options.retention_time);
+        let aged_time = leader.runtime.get_monotonic_time().checked_sub(store.shards.options.rewrite_window);
         let aged =
             aged_time.map_or(0, |time| store.replication.commit_times[shard.to_index()].borrow().find_committed(time));
         releasable.set(store.site, limits.fold(aged, u64::min));

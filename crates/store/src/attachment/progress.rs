@@ -5,33 +5,37 @@ use std::collections::VecDeque;
 use std::rc::Rc;
 use std::time::Duration;
 
+use pandofs_data_sync::{FetchDirective, FetchReport};
 use pandofs_transport::SiteId;
 use tokio::sync::Notify;
 
 use super::fetcher::SIZE_CLASSES;
-use super::gaps::{Gaps, list_positions};
 use super::queue::Queue;
 use crate::merge::poll::Directive;
 
 /// A fetch that has found no space counts for this long.
 const OUT_OF_SPACE_TIME: Duration = Duration::from_secs(2);
+/// A report is reused for this long for each entry of the ledgers, which bounds its share of the event loop.
+const REUSE_TIME_PER_ENTRY: Duration = Duration::from_micros(10);
 
 #[derive(Default)]
 pub(crate) struct AttachmentProgress {
     /// The site holds or has skipped the attachments of this shard's log up to here.
     pub complete: Cell<u64>,
-    pub(super) gaps: RefCell<Gaps>,
+    /// That of the last poll.
+    pub(super) directive: RefCell<FetchDirective>,
     /// One for each size class.
     pub(super) queues: [Rc<RefCell<Queue>>; SIZE_CLASSES.len()],
     /// The site has merged the log up to here, as of the last poll.
     pub(super) merged: Cell<u64>,
-    /// It had merged the log up to here one retention time ago, and no waiting `sync` started earlier.
-    pub(super) aged: Cell<u64>,
-    /// Operations up to here have displaced data that was skipped for that reason.
-    pub(super) skipped: Cell<u64>,
+    /// The timestamp at which this leader last skipped a version.
+    pub(super) skipped_at: Cell<u64>,
     /// When a fetch last found the site's disks full.
     pub(super) out_of_space_at: Cell<Option<Duration>>,
     pub(super) scan_unblocked: Notify,
+    pub(super) report_created: Notify,
+    /// The last report, and when it expires.
+    report: RefCell<(FetchReport, Duration)>,
     merge_committed: Notify,
     /// When the log reached each of its recent positions.
     arrivals: RefCell<VecDeque<(Duration, u64)>>,
@@ -39,34 +43,38 @@ pub(crate) struct AttachmentProgress {
 
 impl AttachmentProgress {
     /// Takes the site's positions from a poll.
-    pub fn follow_site(&self, directive: &Directive, origin: SiteId, now: Duration) {
-        let (merged, complete) = (directive.merged.get(origin), directive.complete.get(origin));
-        self.raise_complete(complete);
-        self.gaps.borrow_mut().follow_site(complete, directive.barriers.get(origin));
-        self.gaps.borrow_mut().follow_syncs(complete, list_positions(&directive.awaited, origin), now);
-        self.gaps.borrow_mut().relayed_barriers = list_positions(&directive.relayed_barriers, origin).collect();
-        if directive.aged.get(origin) > self.aged.get() {
-            self.aged.set(directive.aged.get(origin));
-            self.scan_unblocked.notify_one();
-        }
-        if merged > self.merged.get() {
-            // An earlier leader can have skipped anything that was merged.
-            if self.merged.replace(merged) == 0 {
-                self.skipped.set(merged);
-            }
+    pub fn follow_site(&self, directive: &Directive, origin: SiteId) {
+        self.raise_complete(directive.complete.get(origin));
+        self.directive.replace(directive.fetches.get(&origin).cloned().unwrap_or_default());
+        if directive.merged.get(origin) > self.merged.get() {
+            self.merged.set(directive.merged.get(origin));
             self.scan_unblocked.notify_one();
             self.merge_committed.notify_waiters();
         }
+    }
+
+    pub fn get_report(&self, now: Duration) -> FetchReport {
+        let ((report, expires_at), directive) = (&mut *self.report.borrow_mut(), &*self.directive.borrow());
+        if now < *expires_at {
+            return report.clone();
+        }
+        let is_out_of_space = self.out_of_space_at.get().is_some_and(|time| now < time + OUT_OF_SPACE_TIME);
+        *expires_at = now;
+        let [first, others @ ..] = self.queues.each_ref().map(|queue| {
+            let mut queue = queue.borrow_mut();
+            queue.ledger.follow_directive(directive);
+            *expires_at += REUSE_TIME_PER_ENTRY * queue.ledger.get_entry_count() as u32;
+            queue.ledger.create_report(directive, is_out_of_space, |position| queue.is_incomplete_at(position))
+        });
+        *report = FetchReport { skipped_at: self.skipped_at.get(), ..others.iter().fold(first, FetchReport::combine) };
+        self.report_created.notify_one();
+        report.clone()
     }
 
     pub(super) async fn wait_for_merge(&self, timestamp: u64) {
         while self.merged.get() < timestamp {
             self.merge_committed.notified().await;
         }
-    }
-
-    pub(super) fn is_out_of_space(&self, now: Duration) -> bool {
-        self.out_of_space_at.get().is_some_and(|time| now < time + OUT_OF_SPACE_TIME)
     }
 
     pub(super) fn raise_complete(&self, timestamp: u64) {

@@ -3,9 +3,9 @@
 use std::collections::{BTreeSet, VecDeque};
 
 use bytes::Bytes;
+use pandofs_data_sync::{VersionKey, VersionLedger};
 use pandofs_runtime::HashMap;
 
-use super::lifetimes::Lifetimes;
 use super::{Attachment, Subject};
 
 /// A queue takes no further segment of the inbox beyond this estimate of its memory use.
@@ -27,6 +27,10 @@ pub(super) struct PendingItem {
     pub timestamp: u64,
     pub byte_count: u64,
     pub related_id: Option<u64>,
+    /// It keeps the points from `timestamp` up to this position incomplete.
+    needed_until: u64,
+    pub is_fetched: bool,
+    pub is_unobtainable: bool,
 }
 
 /// The pending versions of one subject. One task fetches for all of them.
@@ -57,8 +61,8 @@ pub(super) struct Queue {
     pub scanned: u64,
     /// The scan continues once the site has merged the inbox up to here.
     pub awaited_merge: u64,
-    /// Their scan runs ahead of `scanned`, to find the replacements behind a backlog.
-    pub lifetimes: Lifetimes,
+    /// Its scan runs ahead of `scanned`, to find the replacements behind a backlog.
+    pub ledger: VersionLedger,
     /// The entries whose running plans can have missed a related subject.
     pub invalid_plans: BTreeSet<EntryKey>,
     entries: HashMap<EntryKey, Entry>,
@@ -77,6 +81,33 @@ impl Queue {
         self.first_timestamps.first().map_or(self.scanned, |(timestamp, _)| timestamp - 1)
     }
 
+    /// Whether a point at `position` can lack an attachment of this queue's class.
+    pub fn is_incomplete_at(&self, position: u64) -> bool {
+        let keys = self.first_timestamps.iter().take_while(|(timestamp, _)| *timestamp <= position);
+        let mut items = keys.flat_map(|(_, key)| &self.entries[key].items);
+        self.scanned < position || items.any(|item| (item.timestamp..item.needed_until).contains(&position))
+    }
+
+    pub fn set_needed_until(&mut self, key: EntryKey, item_index: usize, position: u64) {
+        self.entries.get_mut(&key).expect("the entry exists").items[item_index].needed_until = position;
+    }
+
+    pub fn record_fetch(&mut self, key: VersionKey) {
+        self.ledger.record_fetch(key);
+        self.update_item(key, |item| (item.is_fetched, item.needed_until) = (true, 0));
+    }
+
+    pub fn record_unobtainable(&mut self, key: VersionKey) {
+        self.ledger.record_unobtainable_version(key);
+        self.update_item(key, |item| item.is_unobtainable = true);
+    }
+
+    fn update_item(&mut self, key: VersionKey, update: impl FnMut(&mut PendingItem)) {
+        let items =
+            self.entries.get_mut(&EntryKey::Subject(key.subject)).into_iter().flat_map(|entry| &mut entry.items);
+        items.filter(|item| item.timestamp == key.position).for_each(update);
+    }
+
     pub fn get_entry(&self, key: EntryKey) -> &Entry {
         &self.entries[&key]
     }
@@ -92,7 +123,14 @@ impl Queue {
         let mut items = self.take_entry(key).map(|entry| entry.items).unwrap_or_default();
         let is_new = items.is_empty();
         let related_id = subject.and_then(|subject| subject.related_id);
-        items.push_back(PendingItem { timestamp, byte_count: attachment.byte_count, related_id });
+        items.push_back(PendingItem {
+            timestamp,
+            byte_count: attachment.byte_count,
+            related_id,
+            needed_until: u64::MAX,
+            is_fetched: false,
+            is_unobtainable: false,
+        });
         // A slice would keep the whole inbox row in memory.
         let newest = Attachment { descriptor: Bytes::copy_from_slice(&attachment.descriptor), ..attachment };
         self.insert_entry(key, Entry { items, newest });
@@ -102,7 +140,7 @@ impl Queue {
     /// Whether the origin has replaced the version of `key` with `timestamp`.
     pub fn is_replaced(&self, key: EntryKey, timestamp: u64) -> bool {
         let EntryKey::Subject(id) = key else { return false };
-        self.lifetimes.find_lifetime((id, timestamp)).is_some_and(|lifetime| lifetime.replaced_at.is_some())
+        self.ledger.is_ended_by_origin(VersionKey { position: timestamp, subject: id })
     }
 
     /// Returns whether an entry has an item with `timestamp` and `related_id`.
@@ -118,7 +156,7 @@ impl Queue {
         let Some(mut entry) = self.take_entry(key) else { return false };
         entry.items.drain(..entry.items.partition_point(|item| item.timestamp <= through));
         if let EntryKey::Subject(id) = key {
-            self.lifetimes.remove_versions(id, through.min(self.scanned));
+            self.ledger.remove_versions(id, 0..=through.min(self.scanned));
         }
         let has_items = !entry.items.is_empty();
         if has_items {

@@ -7,14 +7,14 @@ use std::future::pending;
 use std::pin::pin;
 use std::time::Duration;
 
-use futures_util::future::{Either, select};
+use futures_util::future::{Either, join, select};
 use futures_util::stream::FuturesUnordered;
 use futures_util::{FutureExt, StreamExt};
+use pandofs_data_sync::VersionLedger;
 
 use super::fetcher::{Fetcher, SizeClass};
-use super::identify_subject;
-use super::lifetimes::Lifetimes;
 use super::queue::{EntryKey, Queue};
+use super::{identify_subject, record_operation};
 use crate::replication::log::{Segment, read_segment};
 
 const SCAN_BYTES: usize = 128 << 10;
@@ -22,19 +22,26 @@ const SCAN_BYTES: usize = 128 << 10;
 const BACKLOG_AGE: Duration = Duration::from_secs(1);
 
 impl Fetcher {
-    pub async fn scan_inbox(self) {
+    pub async fn run(self) {
         let (log, progress) = (self.leader.streams.get_log(self.origin), self.get_progress());
         // The first poll tells how far earlier leaders got.
         while self.leader.streams.directive.borrow().epoch == (0, 0) {
             log.changed.notified().await;
         }
         for mut queue in self.classes.iter().map(|class| class.queue.borrow_mut()) {
-            (queue.scanned, queue.lifetimes.scanned) = (progress.complete.get(), progress.complete.get());
+            queue.scanned = progress.complete.get();
+            queue.ledger.advance_scan(progress.directive.borrow().settled.min(progress.complete.get()));
         }
+        join(self.scan_inbox(progress.complete.get()), self.run_discard_fetches()).await;
+    }
+
+    /// Earlier leaders have fetched or skipped the versions up to `inherited`.
+    async fn scan_inbox(&self, inherited: u64) {
+        let (log, progress) = (self.leader.streams.get_log(self.origin), self.get_progress());
         let mut fetches = FuturesUnordered::new();
         loop {
             let has_scanned =
-                self.scan_segments(&mut |class_index, key| fetches.push(self.fetch_entry(class_index, key)));
+                self.scan_segments(inherited, &mut |class_index, key| fetches.push(self.fetch_entry(class_index, key)));
             self.publish_progress();
             let (inbox_changed, scan_unblocked) =
                 (pin!(log.changed.notified()), pin!(progress.scan_unblocked.notified()));
@@ -48,23 +55,25 @@ impl Fetcher {
     }
 
     /// Gives one segment to each class that can take it, and returns whether there was any.
-    fn scan_segments(&self, start_fetch: &mut impl FnMut(usize, EntryKey)) -> bool {
+    fn scan_segments(&self, inherited: u64, start_fetch: &mut impl FnMut(usize, EntryKey)) -> bool {
         let (usable, merged) = (self.leader.streams.get_usable(self.origin), self.get_progress().merged.get());
         // The scans have the same position unless one has a backlog.
         let mut segments = BTreeMap::new();
         let read_inbox = |&after: &u64| read_segment(&self.leader.table, self.origin, after, usable, SCAN_BYTES);
         for (index, SizeClass { queue, .. }) in self.classes.iter().enumerate() {
             let queue = &mut *queue.borrow_mut();
-            let lifetimes = &mut queue.lifetimes;
-            if lifetimes.scanned < usable && (!lifetimes.is_full() || lifetimes.scanned == queue.scanned) {
-                self.update_lifetimes(
-                    index,
-                    segments.entry(lifetimes.scanned).or_insert_with_key(read_inbox),
-                    lifetimes,
-                );
+            let scanned = queue.ledger.get_scanned_position();
+            if scanned < usable && (!queue.ledger.is_full() || scanned <= queue.scanned) {
+                let segment = segments.entry(scanned).or_insert_with_key(read_inbox);
+                self.update_ledger(index, segment, &mut queue.ledger);
+                if (scanned + 1..=segment.through).contains(&inherited) {
+                    queue.ledger.remove_all_versions(inherited);
+                }
             }
-            lifetimes.expire_versions(self.get_progress().aged.get(), merged);
-            if queue.scanned < usable.min(lifetimes.scanned) && !queue.is_full() && queue.awaited_merge <= merged {
+            if queue.scanned < usable.min(queue.ledger.get_scanned_position())
+                && !queue.is_full()
+                && queue.awaited_merge <= merged
+            {
                 let segment = segments.entry(queue.scanned).or_insert_with_key(read_inbox);
                 self.enqueue_items(index, segment, queue, (merged, usable), &mut |key| start_fetch(index, key));
             }
@@ -72,27 +81,12 @@ impl Fetcher {
         !segments.is_empty()
     }
 
-    fn update_lifetimes(&self, class_index: usize, segment: &Segment, lifetimes: &mut Lifetimes) {
-        lifetimes.scanned = segment.through;
-        for item in segment.items.iter().filter(|item| !item.is_merge_record && item.timestamp > self.imported) {
-            let byte_count = item.attachment.as_ref().map(|attachment| attachment.byte_count);
-            if !lifetimes.is_empty()
-                && let Some((id, kind)) = self.data.identify_replacement(&item.payload, &|id| lifetimes.has_subject(id))
-            {
-                lifetimes.add_replacement(id, item.timestamp, kind, byte_count.unwrap_or(0));
-            }
-            if lifetimes.has_discarded_versions()
-                && let Some((path_id, name_id)) = self.data.identify_new_path(&item.payload)
-            {
-                lifetimes.add_rewrite(path_id);
-                lifetimes.add_name_reuse(name_id, item.timestamp);
-            }
-            if let Some(byte_count) = byte_count.filter(|&each| SizeClass::find_index(each) == class_index)
-                && let Some(subject) = self.data.identify_operation(&item.payload)
-            {
-                lifetimes.add_version((subject.id, item.timestamp), byte_count);
-            }
+    fn update_ledger(&self, class_index: usize, segment: &Segment, ledger: &mut VersionLedger) {
+        let is_of_class = |byte_count| SizeClass::find_index(byte_count) == class_index;
+        for item in segment.items.iter().filter(|item| item.timestamp > self.imported) {
+            record_operation(&*self.data, self.origin, item, ledger, is_of_class);
         }
+        ledger.advance_scan(segment.through);
     }
 
     fn enqueue_items(
@@ -103,7 +97,7 @@ impl Fetcher {
         (merged, usable): (u64, u64),
         start_fetch: &mut impl FnMut(EntryKey),
     ) {
-        let through = segment.through.min(queue.lifetimes.scanned);
+        let through = segment.through.min(queue.ledger.get_scanned_position());
         queue.scanned = through;
         for item in segment.items.iter().take_while(|item| item.timestamp <= through) {
             let is_of_class = |byte_count| SizeClass::find_index(byte_count) == class_index;

@@ -11,8 +11,10 @@ pub(crate) struct Cut {
     /// `mergeable`, lowered so that no shard contributes more than `byte_limit` of one origin.
     pub limits: VersionVector,
     pub byte_limit: usize,
-    /// `limits`, lowered until it is causally closed.
+    /// `limits`, lowered to the next markers of `sync` calls, and until it is causally closed.
     pub through: VersionVector,
+    /// Those at whose markers `through` stops.
+    pub marker_origins: Vec<SiteId>,
     /// Those on which step 0 runs.
     pub shards: Vec<ShardId>,
 }
@@ -29,6 +31,8 @@ pub(crate) struct MergeRecord {
     pub origin: SiteId,
     pub timestamp: u64,
     pub dependencies: VersionVector,
+    /// Whether a `sync` waits for the state at `timestamp`.
+    pub is_marker: bool,
 }
 
 /// The greatest causally closed vector within `limits`. `records` are the merge records that are not yet merged.
@@ -59,7 +63,7 @@ mod tests {
     }
 
     fn create_record(origin: u16, timestamp: u64, dependencies: [u64; 4]) -> MergeRecord {
-        MergeRecord { origin: SiteId(origin), timestamp, dependencies: create_vector(dependencies) }
+        MergeRecord { origin: SiteId(origin), timestamp, dependencies: create_vector(dependencies), is_marker: false }
     }
 
     #[test]

@@ -1,15 +1,16 @@
 //! The topology leader's periodic exchange with each shard: what the site has done, and what the shard could merge.
 
+use std::collections::BTreeMap;
 use std::rc::Rc;
 use std::time::Duration;
 
+use pandofs_data_sync::{FetchDirective, FetchReport};
 use pandofs_runtime::probe;
 use pandofs_transport::{Service, ShardId, SiteId};
 use pandofs_types::CommitReceipt;
 use serde::{Deserialize, Serialize};
 
 use super::Merges;
-use crate::attachment::FetchReport;
 use crate::flow_control::admission::Demand;
 use crate::merge::delivery::Delivery;
 use crate::merge::job::{Epoch, StepError, StepReply, StepRequest};
@@ -39,16 +40,10 @@ pub(crate) struct Directive {
     pub site_watermark: u64,
     pub merged: VersionVector,
     pub complete: VersionVector,
-    /// The shards skip no data that was current at these positions.
-    pub barriers: VersionVector,
-    /// Nor at these, for which the oldest `sync` calls of each origin wait.
-    pub awaited: Vec<(SiteId, u64)>,
-    /// Nor at those of the sites that do not hear an origin.
-    pub relayed_barriers: Vec<(SiteId, u64)>,
-    /// What the site had merged one retention time ago, up to the start of any waiting `sync`.
-    pub aged: VersionVector,
+    /// By origin.
+    pub fetches: BTreeMap<SiteId, FetchDirective>,
     pub damaged_ids: Vec<u64>,
-    /// The data that operations up to here have displaced may be freed.
+    /// No recovery window keeps what the operations up to here have written or ended.
     pub releasable: VersionVector,
     /// No site needs the logs up to here.
     pub stable: VersionVector,
@@ -68,8 +63,8 @@ pub(crate) struct Directive {
     pub should_trim: bool,
     /// Indexed by site.
     pub peer_merged: Vec<VersionVector>,
-    /// The greatest complete positions of the other sites.
-    pub peer_complete: VersionVector,
+    /// The greatest complete positions of the other sites that this one hears.
+    pub relay_complete: VersionVector,
     /// Pairs of an origin and a site to which this site relays it.
     pub relays: Vec<(SiteId, SiteId)>,
     /// `merged`, or the end of the cut that is being merged.
@@ -96,7 +91,7 @@ pub(crate) struct ShardReport {
     pub counter_limit: u64,
     pub received: VersionVector,
     pub complete: VersionVector,
-    pub fetches: FetchReport,
+    pub fetches: BTreeMap<SiteId, FetchReport>,
     /// How far the next cut may go.
     pub limits: VersionVector,
     /// How far it could go without `cut_bytes`.
@@ -248,7 +243,7 @@ impl Merges {
                 streams.record_durable(origin, directive.merged.get(origin));
             }
             streams.get_log(origin).unmerged.borrow_mut().discard_items(directive.merged.get(origin));
-            streams.get_log(origin).attachments.follow_site(&directive, origin, leader.runtime.get_monotonic_time());
+            streams.get_log(origin).attachments.follow_site(&directive, origin);
             if previous.epoch == (0, 0)
                 || previous.relays != directive.relays
                 || previous.retirements != directive.retirements
@@ -276,7 +271,6 @@ impl Merges {
             demand: leader.admission.take_demand(now),
             is_checkpoint_overdue: self.shards.consensus.is_checkpoint_overdue(),
             restored_sites: leader.streams.continuity.list_restored_sites(),
-            fetches: FetchReport::new(leader, self.shards.list_peer_sites()),
             commits,
             term_start: leader.rollback_check.first_timestamp.get(),
             ..ShardReport::default()
@@ -299,6 +293,7 @@ impl Merges {
             report.mergeable.set(origin, mergeable);
             report.limits.set(origin, limit);
             report.received.set(origin, available);
+            report.fetches.insert(origin, log.attachments.get_report(now));
             report.complete.set(origin, log.attachments.complete.get());
         }
         report

@@ -89,7 +89,7 @@ impl Replication {
                 times.add_sample(now, replica.marks.committed);
                 let log_start = Some(replica.state.trimmed_logs.get(shards.site).max(1))
                     .filter(|&start| start <= replica.marks.operation);
-                times.trim_samples(now.saturating_sub(shards.options.retention_time), log_start.unwrap_or(u64::MAX));
+                times.trim_samples(now.saturating_sub(shards.options.rewrite_window), log_start.unwrap_or(u64::MAX));
             }
             for leader in shards.router.layout.list_shards().filter_map(|shard| shards.get_leader(shard).ok()) {
                 self.store_clock_lead(&leader);

@@ -5,11 +5,12 @@ use std::collections::BTreeMap;
 use std::rc::Rc;
 use std::time::Duration;
 
+use pandofs_data_sync::{OriginStatus, OriginTracker};
 use pandofs_transport::{Service, ShardId, SiteId};
 use serde::{Deserialize, Serialize};
 
 use super::Replication;
-use crate::attachment::{EXEMPT_POSITION_COUNT, list_positions};
+use super::recovery::LeaseListing;
 use crate::merge::job::Epoch;
 use crate::replication::continuity::StreamPosition;
 use crate::replication::stability::Announcement;
@@ -24,10 +25,6 @@ const ACTIVE_INTERVAL: Duration = Duration::from_millis(100);
 const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(500);
 const CALL_TIMEOUT: Duration = Duration::from_secs(1);
 const SILENCE_TIMEOUT: Duration = Duration::from_secs(3);
-const AWAITED_POSITION_TIMEOUT: Duration = Duration::from_secs(6);
-const MAX_AWAITED_POSITION_COUNT: usize = 1024;
-/// For each target. Those beyond [`EXEMPT_POSITION_COUNT`] only tell it which deleted versions to fetch first.
-const REPORTED_POSITION_COUNT: usize = 32;
 
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub(crate) struct SiteReport {
@@ -36,11 +33,7 @@ pub(crate) struct SiteReport {
     announcement: Announcement,
     /// Pairs of a silent origin and the site that is asked to relay it.
     relay_requests: Vec<(SiteId, SiteId)>,
-    /// For each other site, the least positions of this one for which a `sync` waits there.
-    awaited: Vec<(SiteId, u64)>,
-    barriers: VersionVector,
-    /// At least the timestamp of the last operation. `None` while a shard does not answer.
-    published: Option<u64>,
+    origin_status: OriginStatus,
 }
 
 /// Indexed by site.
@@ -56,44 +49,18 @@ pub(crate) struct Gossip {
     min_term: u64,
     /// For the own report.
     pub awaited_sites: Vec<SiteId>,
-    /// For the own report.
-    pub barriers: VersionVector,
-    /// For the own report.
-    pub published: Option<u64>,
-    /// When each position of this site expires for which a `sync` waits at another site.
-    awaited_positions: BTreeMap<(u64, SiteId), Duration>,
+    pub origin_tracker: OriginTracker,
+    /// By peer.
+    pub(super) lease_listings: BTreeMap<SiteId, LeaseListing>,
 }
 
 impl Gossip {
-    pub fn list_positions(&self) -> Vec<SitePosition> {
-        self.reports.iter().map(|report| report.position.clone()).collect()
+    pub fn iterate_positions(&self) -> impl Iterator<Item = (SiteId, &SitePosition)> {
+        self.iterate().map(|(site, report)| (site, &report.position))
     }
 
-    pub fn add_awaited_position(&mut self, target: SiteId, position: u64, now: Duration) {
-        self.awaited_positions.insert((position, target), now + AWAITED_POSITION_TIMEOUT);
-        if self.awaited_positions.len() > MAX_AWAITED_POSITION_COUNT {
-            self.awaited_positions.pop_last();
-        }
-    }
-
-    /// For each origin, the least positions for which a `sync` waits at `site`.
-    pub fn list_awaited_positions(&self, site: SiteId) -> Vec<(SiteId, u64)> {
-        self.iterate()
-            .flat_map(|(origin, report)| list_positions(&report.awaited, site).map(move |each| (origin, each)))
-            .collect()
-    }
-
-    /// The barrier and the awaited positions of `origin` whose versions `target` fetches.
-    pub fn list_exempt_positions(&self, origin: SiteId, target: SiteId) -> Vec<u64> {
-        let barrier = self.reports.get(target.to_index()).map(|report| report.barriers.get(origin));
-        let awaited = self.reports.get(origin.to_index()).map_or(&[][..], |report| &report.awaited);
-        let awaited = list_positions(awaited, target).take(EXEMPT_POSITION_COUNT);
-        barrier.into_iter().chain(awaited).filter(|&position| position > 0).collect()
-    }
-
-    /// What each site has published, except those that do not know.
-    pub fn list_published(&self) -> BTreeMap<SiteId, u64> {
-        self.iterate().filter_map(|(origin, report)| Some((origin, report.published?))).collect()
+    pub fn get_origin_status(&self, origin: SiteId) -> &OriginStatus {
+        &self.reports[origin.to_index()].origin_status
     }
 
     /// The time since the last message of each site.
@@ -114,12 +81,12 @@ impl Gossip {
         requests.filter(|(_, (_, relay))| *relay == site).map(|(peer, &(origin, _))| (origin, peer)).collect()
     }
 
-    /// For each origin, the timestamp up to which every other site has merged it and holds its data.
+    /// For each origin, the timestamp up to which every other site has settled.
     pub fn compute_stable(&self, retirements: &Retirements) -> VersionVector {
         let compute = |origin| {
             let others =
                 self.iterate().filter(|&(site, _)| site != origin && retirements.get_final_cut(site).is_none());
-            let stable = others.map(|(_, report)| report.position.complete.get(origin)).min()?;
+            let stable = others.map(|(_, report)| report.position.settled.get(origin)).min()?;
             // What was received beyond a final cut is never merged.
             Some(if retirements.is_finished(origin, stable) { u64::MAX - 1 } else { stable })
         };
@@ -189,18 +156,9 @@ impl Gossip {
             let relays = self.stalls.entry(origin).or_default().select_relays(now, received.get(origin), &holders);
             relay_requests.extend(relays.iter().map(|&relay| (origin, relay)));
         }
-        self.awaited_positions.retain(|&(position, target), expiry| {
-            now < *expiry && position > self.reports[target.to_index()].position.complete.get(site)
-        });
-        let list_oldest = |&peer| {
-            let keys = self.awaited_positions.keys().filter(move |(_, target)| *target == peer);
-            keys.take(REPORTED_POSITION_COUNT).map(|&(position, target)| (target, position))
-        };
-        let awaited = Vec::from_iter(peers.iter().flat_map(list_oldest));
+        let origin_status = self.origin_tracker.get_status(now);
         if position != previous.position
-            || awaited != previous.awaited
-            || self.published != previous.published
-            || self.barriers != previous.barriers
+            || origin_status != previous.origin_status
             || *announcement != previous.announcement
             || relay_requests != previous.relay_requests
             || previous.version.0 != term
@@ -211,9 +169,7 @@ impl Gossip {
                 position,
                 announcement: announcement.clone(),
                 relay_requests,
-                awaited,
-                published: self.published,
-                barriers: self.barriers.clone(),
+                origin_status,
             };
         }
     }
@@ -232,6 +188,9 @@ impl Replication {
             leader.spawn(self.clone().send_gossip(peer));
         }
         gossip.stalls.clear();
+        gossip.lease_listings.clear();
+        gossip.origin_tracker =
+            OriginTracker::new(self.shards.options.rewrite_window, leader.runtime.get_monotonic_time());
         leader.spawn(self.clone().supersede_lost_reports(leader.clone()));
     }
 

@@ -156,7 +156,7 @@ impl Replica {
                 self.marks.committed = timestamp;
                 if self.shard == ShardId::TOPOLOGY {
                     // Everything that this site will write depends on the snapshot.
-                    let items = Item::encode_merge_record(timestamp, &state.merged);
+                    let items = Item::encode_merge_record(timestamp, &state.merged, false);
                     self.append_outbound(TransactionId { process: attempt, sequence: 0 }, timestamp, items, 0);
                     self.table.put(MERGE_STATE_KEY, encode(&state));
                 }

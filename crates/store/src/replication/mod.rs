@@ -7,6 +7,7 @@ pub(crate) mod gossip;
 pub mod import;
 pub(crate) mod log;
 mod progress;
+pub(crate) mod recovery;
 mod retirement;
 mod round_trip;
 pub(crate) mod stability;
@@ -19,6 +20,7 @@ use std::cell::{Cell, RefCell};
 use std::rc::Rc;
 
 use pandofs_progress::RetireRequest;
+use pandofs_transport::SiteId;
 
 use self::commit_times::CommitTimes;
 use self::gossip::Gossip;
@@ -33,6 +35,8 @@ pub(crate) struct Replication {
     pub gossip: RefCell<Gossip>,
     /// The topology leader applies it between two merges.
     pub retire_request: Cell<Option<RetireRequest>>,
+    /// Likewise. The origin whose recovery window an administrator has given up.
+    pub release_request: Cell<Option<SiteId>>,
     pub audit_validity: RefCell<AuditValidity>,
     /// Indexed by shard.
     pub commit_times: Vec<RefCell<CommitTimes>>,
@@ -52,6 +56,7 @@ impl Replication {
             shards,
             gossip: RefCell::default(),
             retire_request: Cell::new(None),
+            release_request: Cell::new(None),
             round_trips,
             verification: Verification::default(),
         })

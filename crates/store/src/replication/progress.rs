@@ -8,6 +8,7 @@ use pandofs_transport::ShardId;
 
 use super::Replication;
 use super::commit_times::MIN_CLOCK_STEP;
+use super::recovery::describe_points;
 use crate::StoreError;
 use crate::replication::log::read_segment;
 use crate::shard::leader::Leader;
@@ -26,12 +27,15 @@ impl Replication {
             return Err(StoreError::InvalidRequest);
         }
         leader.confirm_leadership().await?;
-        if let ProgressRequest::AwaitPosition(targets, position) = &request {
+        if let ProgressRequest::AwaitPosition { targets, position, marker } = &request {
+            let targets = Vec::from_iter(self.shards.list_peer_sites().filter(|peer| targets.contains(peer)));
             let now = leader.runtime.get_monotonic_time();
-            for target in self.shards.list_peer_sites().filter(|peer| targets.contains(peer)) {
-                self.gossip.borrow_mut().add_awaited_position(target, *position, now);
-            }
-            return Ok(ProgressReply::default());
+            let marker = self.gossip.borrow_mut().origin_tracker.renew_call(&targets, *position, *marker, now);
+            return Ok(ProgressReply { marker, ..ProgressReply::default() });
+        }
+        if let ProgressRequest::GetRecoveryWindow(origin) = request {
+            let window = self.shards.load_recovery_points().get(&origin).map(|points| points.get_window());
+            return Ok(ProgressReply { window, ..ProgressReply::default() });
         }
         let ProgressRequest::GetBacklog(positions) = request else {
             let site_names = self.shards.router.layout.list_site_names();
@@ -50,16 +54,18 @@ impl Replication {
                 && positions.get(self.shards.site.to_index()).is_some_and(|own| !own.silent_sites.contains(&to))
         };
         let peers = peers.filter(|&(to, position)| {
-            position.complete.get(self.shards.site) >= last_trimmed.min(last_operation)
+            position.settled.get(self.shards.site) >= last_trimmed.min(last_operation)
                 || !self.shards.router.layout.is_added_site(to) && !has_regressed(to, position)
         });
         let lag = peers.map(|(to, position)| {
-            let (merged, complete) = (position.merged.get(self.shards.site), position.complete.get(self.shards.site));
+            let [merged, complete, settled] =
+                [&position.merged, &position.complete, &position.settled].map(|each| each.get(self.shards.site));
             Lag {
                 to,
                 metadata_age: self.measure_age(leader, merged, last_operation),
-                data_age: self.measure_age(leader, complete, last_operation),
-                data_bytes: if complete < last_operation { sum_volumes(leader, complete).byte_count } else { 0 },
+                complete_age: self.measure_age(leader, complete, last_operation),
+                data_age: self.measure_age(leader, settled, last_operation),
+                data_bytes: if settled < last_operation { sum_volumes(leader, settled).byte_count } else { 0 },
             }
         });
         Ok(ProgressReply { last_operation, lag: lag.collect(), ..ProgressReply::default() })
@@ -76,11 +82,13 @@ impl Replication {
 
     /// The own report is empty or outdated until a new leader has polled, so what is stored replaces those parts of it.
     fn list_positions(&self) -> Vec<SitePosition> {
-        let mut positions = self.gossip.borrow().list_positions();
+        let mut positions =
+            Vec::from_iter(self.gossip.borrow().iterate_positions().map(|(_, position)| position.clone()));
         positions.resize(self.shards.router.layout.sites.len(), SitePosition::default());
         let (own, state) = (&mut positions[self.shards.site.to_index()], self.shards.load_merge_state());
         own.complete.raise_all(&state.complete);
         (own.merged, own.retirements, own.site_count) = (state.merged, state.retirements, state.site_count);
+        describe_points(own, &self.shards.load_recovery_points());
         (own.damaged_file_count, own.audit_state) =
             (self.shards.load_damage().subject_count, self.get_audit_state(&self.shards));
         own.silence_times = self.gossip.borrow().list_silence_times(self.shards.router.runtime.get_monotonic_time());

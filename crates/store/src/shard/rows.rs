@@ -18,6 +18,7 @@
 //! | `FB` `01` shard, start of its term | a receipt of that shard |
 //! | `FB` `02` | [`pandofs_storage::Retention`] |
 //! | `FB` `04` owner, on the topology shard | [`crate::RetainedHistory`] |
+//! | `FB` `03` origin, on the topology shard | [`pandofs_data_sync::RecoveryPoints`] |
 //! | `FC`, on the topology shard | [`crate::Damage`] |
 //! | `FD` | the attachment epoch |
 //! | `FE` and any suffix | a site-local row of the application |
@@ -53,6 +54,7 @@ pub(crate) const GAPS_KEY: &[u8] = &[0xFB];
 pub(crate) const RECEIPT_SECRET_KEY: &[u8] = &[0xFB, 0];
 pub(crate) const RECEIPT_PREFIX: &[u8] = &[0xFB, 1];
 pub(crate) const RETENTION_OWNER_PREFIX: &[u8] = &[0xFB, 4];
+const RECOVERY_PREFIX: &[u8] = &[0xFB, 3];
 pub(crate) const DAMAGE_KEY: &[u8] = &[0xFC];
 pub(crate) const ATTACHMENT_EPOCH_KEY: &[u8] = &[0xFD];
 
@@ -211,6 +213,10 @@ pub(crate) fn get_volume_interval(timestamp: u64) -> u64 {
 
 pub(crate) fn encode_receipt_key((shard, term_start): (ShardId, u64)) -> StoreKey {
     StoreKey::default().append(RECEIPT_PREFIX).append(shard.0.to_be_bytes()).append(term_start.to_be_bytes())
+}
+
+pub(crate) fn encode_recovery_key(origin: SiteId) -> StoreKey {
+    StoreKey::default().append(RECOVERY_PREFIX).append(origin.0.to_be_bytes())
 }
 
 pub(crate) fn encode_intent_key(id: TransactionId) -> StoreKey {

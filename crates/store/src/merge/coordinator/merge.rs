@@ -1,16 +1,16 @@
 //! One merge: the choice of its cut from the shards' reports, and what runs beside it for the next one.
 
+use std::cell::LazyCell;
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use futures_util::future::join;
-use pandofs_runtime::codec::decode;
 use pandofs_runtime::{count, probe};
-use pandofs_transport::ShardId;
+use pandofs_transport::{ShardId, SiteId};
 
 use super::Coordinator;
 use super::poller::Poll;
 use super::running_job::RunningJob;
-use crate::attachment::list_positions;
 use crate::merge::cut::{Cut, MergeRecord, choose_cut};
 use crate::merge::job::JobTotals;
 use crate::shard::rows::MergeState;
@@ -39,33 +39,12 @@ impl Coordinator {
                 Err(_) => self.flow_control.record_failed_merge(&cut),
             }
         }
-        let MergeState { merged, import_source, .. } = self.merges.shards.load_merge_state();
-        let (received, fetched) = (poll.find_minimum(|each| &each.received), poll.find_minimum(|each| &each.complete));
+        let (merged, received) =
+            (self.merges.shards.load_merge_state().merged, poll.find_minimum(|each| &each.received));
         if !merged.covers(&received) {
             self.poller.last_change.set(start);
         }
-        let (reports, now) =
-            (poll.reports.iter().map(|report| &report.fetches), self.leader.clock.generate_timestamp());
-        let catch_up_end = now.saturating_sub(self.merges.shards.options.retention_time.as_nanos() as u64);
-        let awaited = self.poller.directive.borrow().awaited.clone();
-        let complete = VersionVector::from_iter(merged.iterate().map(|(origin, merged)| {
-            let catch_up_end = list_positions(&awaited, origin).fold(catch_up_end, u64::min);
-            (
-                origin,
-                self.gap_tracker.compute_complete(
-                    origin,
-                    merged.min(fetched.get(origin)),
-                    reports.clone(),
-                    (catch_up_end, now),
-                ),
-            )
-        }));
         let mut directive = self.poller.directive.borrow_mut();
-        directive.barriers = self.gap_tracker.list_barriers();
-        // The inbox of an import's source also stands for the data that other origins wrote before the snapshot.
-        if import_source.is_none_or(|(source, timestamp)| complete.get(source) >= timestamp) {
-            directive.complete.raise_all(&complete);
-        }
         (directive.cut_start, directive.cut_bytes) = (merged, self.flow_control.get_cut_bytes());
         let demands = Vec::from_iter(poll.reports.iter().map(|report| report.demand));
         directive.call_rates = self.flow_control.compute_call_rates(&demands);
@@ -78,7 +57,11 @@ impl Coordinator {
     fn create_cut(&self, poll: &Poll, after: &VersionVector) -> Cut {
         let mut limits = poll.find_minimum(|report| &report.limits);
         limits.raise_all(after);
-        let through = choose_cut(self.merges.shards.site, limits.clone(), &self.read_merge_records(after, &limits));
+        let records = self.read_merge_records(after, &limits);
+        let markers = self.find_next_markers(&records);
+        let ends = limits.iterate().map(|(origin, limit)| (origin, markers.get(&origin).copied().unwrap_or(limit)));
+        let through = choose_cut(self.merges.shards.site, ends.collect(), &records);
+        let reached_markers = markers.into_iter().filter(|&(origin, marker)| through.get(origin) == marker);
         let is_included = |&(origin, first): &(_, u64)| first <= through.get(origin);
         let shards = self.merges.shards.router.layout.list_shards().zip(&poll.reports);
         let shards = shards.filter(|&(shard, report)| {
@@ -86,11 +69,25 @@ impl Coordinator {
         });
         Cut {
             shards: shards.map(|(shard, _)| shard).collect(),
+            marker_origins: reached_markers.map(|(origin, _)| origin).collect(),
             mergeable: poll.find_minimum(|report| &report.mergeable),
             byte_limit: poll.cut_bytes,
             through,
             limits,
         }
+    }
+
+    /// For each origin, the first of `records` at which the site takes a recovery point.
+    fn find_next_markers(&self, records: &[MergeRecord]) -> BTreeMap<SiteId, u64> {
+        let (gossip, points) =
+            (self.merges.replication.gossip.borrow(), LazyCell::new(|| self.merges.shards.load_recovery_points()));
+        let is_accepted = |MergeRecord { origin, timestamp, is_marker, .. }: &&MergeRecord| {
+            *is_marker
+                && points
+                    .get(origin)
+                    .is_some_and(|each| each.accepts_marker(*timestamp, gossip.get_origin_status(*origin)))
+        };
+        records.iter().rev().filter(is_accepted).map(|record| (record.origin, record.timestamp)).collect()
     }
 
     async fn run_merge(&mut self, cut: &Cut) -> Result<JobTotals, StoreError> {
@@ -99,6 +96,7 @@ impl Coordinator {
         self.poller.directive.borrow_mut().cut_start = cut.through.clone();
         let mut job = self.start_job(JobKind::Merge, cut.shards.clone(), state).await?;
         job.description.has_backlog = cut.is_partial();
+        job.point_changes.marker_origins.clone_from(&cut.marker_origins);
         job.run_step().await;
         // A poll of local shards and a failing job can both end without I/O, so retries must wait for the poll interval.
         if self.has_last_job_failed() {
@@ -142,10 +140,9 @@ impl Coordinator {
             let mut unmerged = self.leader.streams.get_log(origin).unmerged.borrow_mut();
             let interval = (merged.get(origin), limit);
             let (items, _) = unmerged.read_items(&self.leader.table, origin, interval, usize::MAX);
-            records.extend(items.filter(|item| item.is_merge_record).map(|item| MergeRecord {
-                origin,
-                timestamp: item.timestamp,
-                dependencies: decode(&item.payload).expect("a site's merge record holds a vector"),
+            records.extend(items.filter(|item| item.is_merge_record).map(|item| {
+                let (dependencies, is_marker) = item.decode_merge_record();
+                MergeRecord { origin, timestamp: item.timestamp, dependencies, is_marker }
             }));
         }
         records

@@ -14,10 +14,12 @@ use pandofs_runtime::count;
 use tokio::sync::Notify;
 
 use super::failures::JobFailures;
+use super::recovery::PointTrackers;
 use crate::VersionVector;
 use crate::merge::Merges;
 use crate::merge::job::Epoch;
 use crate::merge::poll::{CoordinatorReply, CoordinatorRequest, Directive, ShardReport};
+use crate::replication::recovery::describe_points;
 use crate::replication::stability::Announcement;
 use crate::shard::command::TransactionId;
 use crate::shard::leader::Leader;
@@ -59,6 +61,7 @@ pub(super) struct Poller {
     pub position: RefCell<SitePosition>,
     pub failures: RefCell<JobFailures>,
     pub announcement: RefCell<Announcement>,
+    pub point_trackers: RefCell<PointTrackers>,
     /// The running job, until its timestamp is chosen.
     pub open_job: Cell<Option<TransactionId>>,
     pub last_change: Cell<Duration>,
@@ -77,6 +80,7 @@ impl Poller {
             position: RefCell::default(),
             failures: RefCell::default(),
             announcement: RefCell::default(),
+            point_trackers: RefCell::new(PointTrackers::new(&merges.shards)),
             open_job: Cell::new(None),
             last_change: Cell::new(leader.runtime.get_monotonic_time()),
             result: RefCell::default(),
@@ -131,8 +135,9 @@ impl Poller {
     }
 
     fn publish_result(&self, mut result: Option<Poll>) {
-        self.merges.replication.gossip.borrow_mut().published =
-            result.is_some().then(|| self.directive.borrow().published);
+        let (published, now) =
+            (result.is_some().then(|| self.directive.borrow().published), self.leader.runtime.get_monotonic_time());
+        self.merges.replication.gossip.borrow_mut().origin_tracker.record_poll(published, now);
         if let (Some(poll), Some(Some(skipped))) = (&mut result, self.result.take()) {
             for (report, skipped) in poll.reports.iter_mut().zip(skipped.reports) {
                 report.demand.arrival_count += skipped.demand.arrival_count;
@@ -177,6 +182,20 @@ impl Poller {
         Some(Poll { reports, started_at, cut_start, cut_bytes, retirements })
     }
 
+    /// If the next job must write a marker, the position that it must exceed.
+    pub fn find_due_marker(&self) -> Option<u64> {
+        let gossip = self.merges.replication.gossip.borrow();
+        let get_synced = |peer| gossip.get_position(peer).synced.get(self.merges.shards.site);
+        gossip.origin_tracker.find_due_marker(get_synced, self.leader.runtime.get_monotonic_time())
+    }
+
+    pub fn record_marker(&self, marker: u64) {
+        let now = self.leader.runtime.get_monotonic_time();
+        self.merges.replication.gossip.borrow_mut().origin_tracker.record_marker(marker, now);
+        self.raise_published(marker);
+        self.request_poll();
+    }
+
     /// Makes all watermarks reach `timestamp`.
     pub fn raise_published(&self, timestamp: u64) {
         let published = &mut self.directive.borrow_mut().published;
@@ -195,7 +214,7 @@ impl Poller {
         directive.complete.raise_all(&complete);
         let damage = shards.load_damage();
         directive.damaged_ids = damage.subject_ids;
-        let position = SitePosition {
+        let mut position = SitePosition {
             damaged_file_count: damage.subject_count,
             audit_state: self.merges.replication.get_audit_state(shards),
             merged: merged.clone(),
@@ -205,26 +224,25 @@ impl Poller {
             job_failure: self.failures.borrow().describe_failure(now),
             ..self.position.borrow().clone()
         };
-        gossip.barriers.clone_from(&directive.barriers);
+        let points = shards.load_recovery_points();
+        describe_points(&mut position, &points);
         gossip.update_report(site, self.leader.term, now, position, &self.announcement.borrow());
         directive.stable = gossip.compute_stable(&retirements);
         if shards.list_peer_sites().all(|peer| retirements.get_final_cut(peer).is_some()) {
             directive.stable.set(site, directive.site_watermark);
         }
-        directive.peer_merged = gossip.list_positions().into_iter().map(|position| position.merged).collect();
-        directive.awaited = gossip.list_awaited_positions(site);
+        for peer in shards.list_peer_sites().filter(|&peer| retirements.get_final_cut(peer).is_none()) {
+            directive.stable.set(site, directive.stable.get(site).min(gossip.find_trimmable_position(site, peer, now)));
+        }
+        directive.peer_merged = gossip.iterate_positions().map(|(_, position)| position.merged.clone()).collect();
         directive.relays = gossip.list_relay_duties(site);
-        directive.relayed_barriers.clear();
-        for peer in shards.list_peer_sites() {
-            directive.peer_complete.raise_all(&gossip.get_position(peer).complete);
-            for &origin in &gossip.get_position(peer).silent_sites {
-                directive
-                    .relayed_barriers
-                    .extend(gossip.list_exempt_positions(origin, peer).into_iter().map(|each| (origin, each)));
-            }
+        directive.relay_complete = VersionVector::default();
+        for peer in shards.list_peer_sites().filter(|peer| !gossip.get_position(site).silent_sites.contains(peer)) {
+            directive.relay_complete.raise_all(&gossip.get_position(peer).complete);
         }
         directive.is_refused = gossip.is_refused(site);
         directive.is_verified = self.merges.replication.is_verified();
         (directive.merged, directive.retirements) = (merged, retirements);
+        self.point_trackers.borrow().update_directive(directive, shards, &points, &gossip);
     }
 }

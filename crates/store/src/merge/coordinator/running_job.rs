@@ -15,6 +15,7 @@ use pandofs_transport::ShardId;
 use super::Coordinator;
 use super::failures::JobError;
 use super::poller::Poller;
+use super::recovery::PointChanges;
 use crate::merge::Merges;
 use crate::merge::delivery::Batch;
 use crate::merge::job::{JobDescription, JobTotals, Round, StepError, StepReply, StepRequest};
@@ -44,6 +45,7 @@ pub(super) struct RunningJob {
     leader: Rc<Leader>,
     poller: Rc<Poller>,
     pub description: JobDescription,
+    pub point_changes: PointChanges,
     state: MergeState,
     step_timeout: Duration,
     has_steps: bool,
@@ -81,6 +83,7 @@ impl Coordinator {
                 has_backlog: false,
                 can_shrink: kind == JobKind::Merge && self.flow_control.can_shrink_cut(),
             },
+            point_changes: self.take_point_changes(),
             state,
             step_timeout: self.step_timeout,
             has_steps: !shards.is_empty(),
@@ -246,19 +249,25 @@ impl RunningJob {
     async fn commit(&self) -> Result<(), StoreError> {
         let (clock, merged) = (&self.merges.shards.router.clock, &self.state.merged);
         merged.iterate().for_each(|(_, timestamp)| clock.observe_timestamp(timestamp));
+        let is_marker = self.poller.find_due_marker().inspect(|&position| clock.observe_timestamp(position)).is_some();
         let timestamp = clock.generate_timestamp();
+        let Ok(JobTotals { call_counts, .. }) = &self.result else { return Err(StoreError::Aborted) };
         // A cut without operations adds no dependency, and a record of it would keep the sites merging for ever.
-        let needs_record = self.result.as_ref().is_ok_and(|totals| totals.call_counts.get_maximum() > 0);
-        let items = if needs_record { Item::encode_merge_record(timestamp, merged) } else { Bytes::new() };
-        let writes = [Write::Put { key: MERGE_STATE_KEY, value: &encode(&self.state) }].into_iter().collect();
+        let needs_record = is_marker || call_counts.get_maximum() > 0;
+        let items = if needs_record { Item::encode_merge_record(timestamp, merged, is_marker) } else { Bytes::new() };
+        let mut state = self.state.clone();
+        let mut writes = self.point_changes.create_writes(&self.merges.shards, &mut state, call_counts, timestamp);
+        writes.push(Write::Put { key: MERGE_STATE_KEY, value: &encode(&state) });
         let mut branches: Vec<_> =
             self.tokens.iter().map(|(&shard, &token)| (shard, token, Effects::default())).collect();
         branches[ShardId::TOPOLOGY.to_index()].2 = Effects { writes, items, ..Effects::default() };
         let (transactions, runtime) = (&self.merges.transactions, &self.leader.runtime);
         let start = runtime.get_monotonic_time();
-        let Some(proposal) = transactions.prepare_branches(self.description.id, timestamp, branches).await? else {
-            return Ok(());
-        };
+        let proposal = transactions.prepare_branches(self.description.id, timestamp, branches).await?;
+        if is_marker {
+            self.poller.record_marker(timestamp);
+        }
+        let Some(proposal) = proposal else { return Ok(()) };
         // Applying a job takes long, so the other nodes are told first.
         transactions.announce_outcome(&proposal, true, |shard| !self.merges.shards.is_leading(shard));
         runtime.yield_now().await;

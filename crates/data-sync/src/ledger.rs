@@ -1,0 +1,406 @@
+//! The versions in one origin's log on one shard that the site may lack, and which points need each of them.
+//!
+//! A ledger is rebuilt from the log after the settled point, so it needs no durable state.
+
+use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
+
+use pandofs_runtime::{HashMap, probe};
+
+use crate::{FetchDirective, FetchReport, PointReport, RecoveryPoint};
+
+/// Beyond this, the scan of the log waits for fetches.
+const MAX_VERSION_COUNT: usize = 80_000;
+/// Beyond this, the oldest discards are summarized.
+const MAX_DISCARD_COUNT: usize = 20_000;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct VersionKey {
+    /// The position of its write.
+    pub position: u64,
+    /// The file.
+    pub subject: u64,
+}
+
+/// How an operation ends the version of its subject.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Ending {
+    /// It counts as a truncation if the new version is smaller.
+    Edit,
+    Truncation,
+    Unlink,
+    /// An unlink in a log of format 3, whose later operations name no predecessors.
+    UnlinkWithUnknownRewrite,
+    RenameOver,
+}
+
+/// The states of the site that have a version.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Lifetime {
+    pub start: u64,
+    /// The position at which the origin has ended it.
+    pub end: Option<u64>,
+    /// A commit timestamp by which the rows had ceased to have it, because of any site's operation.
+    pub removed_by: Option<u64>,
+}
+
+impl Lifetime {
+    pub fn contains(&self, point: RecoveryPoint) -> bool {
+        self.start <= point.position && !self.has_ended(point)
+    }
+
+    pub fn has_ended(&self, point: RecoveryPoint) -> bool {
+        self.end.is_some_and(|end| end <= point.position) || self.removed_by.is_some_and(|end| end <= point.timestamp)
+    }
+}
+
+/// A version that is neither fetched nor skipped yet.
+struct PendingVersion {
+    lifetime: Lifetime,
+    byte_count: u64,
+    is_unobtainable: bool,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Role {
+    /// A rewrite can still start.
+    Undecided,
+    /// The points before the position `end` need it.
+    Predecessor { end: u64 },
+    /// Another whole version has taken its path.
+    Replaced,
+}
+
+const UNENDED_PREDECESSOR: Role = Role::Predecessor { end: u64::MAX };
+
+/// A discarded version that the site is not known to hold.
+struct Discard {
+    position: u64,
+    role: Role,
+    /// The operation that has its manifest.
+    source: VersionKey,
+    is_unobtainable: bool,
+}
+
+/// A file that can be a fragment of the successor of `predecessors`.
+#[derive(Default)]
+struct Rewrite {
+    predecessors: Vec<VersionKey>,
+    /// That of its version. It is unknown if the file was moved to the path.
+    byte_count: Option<u64>,
+    /// From which the path has had that version.
+    position: u64,
+}
+
+/// A discarded version that the site should fetch.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct DiscardFetch {
+    /// Whether it only shortens the wait of a `sync`, so that all other data goes first.
+    pub is_optional: bool,
+    pub version: VersionKey,
+    /// The operation that has its manifest: its write, or one that names it as its predecessor.
+    pub source: VersionKey,
+}
+
+#[derive(Default)]
+pub struct VersionLedger {
+    scanned: u64,
+    settled: u64,
+    /// By subject. Each list is sorted, and not empty.
+    versions: HashMap<u64, Vec<PendingVersion>>,
+    version_count: usize,
+    discards: BTreeMap<VersionKey, Discard>,
+    /// The positions of the discards that were removed to bound the memory. They count as undecided.
+    summarized_discards: Option<RangeInclusive<u64>>,
+    /// By subject.
+    rewrites: HashMap<u64, Rewrite>,
+}
+
+/// The origin's operations, in the order of its log.
+impl VersionLedger {
+    /// Call for an operation that ends a version of `operation.subject`, before [`Self::add_version`]. `byte_count` is that of the
+    /// chunks of its new version, or 0.
+    pub fn end_version(&mut self, operation: VersionKey, ending: Ending, byte_count: u64) {
+        let VersionKey { position, subject } = operation;
+        self.continue_rewrite(operation, ending, byte_count);
+        let last = self.versions.get_mut(&subject).and_then(|versions| versions.last_mut());
+        let Some(version) = last.filter(|version| version.lifetime.end.is_none()) else { return };
+        version.lifetime.end = Some(position);
+        let key = VersionKey { position: version.lifetime.start, subject };
+        let role = match ending {
+            Ending::Edit if byte_count >= version.byte_count => return,
+            Ending::Edit | Ending::Truncation if byte_count > 0 => UNENDED_PREDECESSOR,
+            Ending::Edit | Ending::Truncation | Ending::Unlink => Role::Undecided,
+            Ending::UnlinkWithUnknownRewrite => UNENDED_PREDECESSOR,
+            Ending::RenameOver => Role::Replaced,
+        };
+        // Of the versions of one transaction, only the last is ever visible.
+        if key.position < position {
+            self.discards.insert(key, Discard { position, role, source: key, is_unobtainable: false });
+            if matches!(ending, Ending::Edit | Ending::Truncation) {
+                self.add_rewrite(operation, key, Some(byte_count));
+            }
+        }
+    }
+
+    /// Call for an operation that writes chunks.
+    pub fn add_version(&mut self, key: VersionKey, byte_count: u64) {
+        let versions = self.versions.entry(key.subject).or_insert_with(|| Vec::with_capacity(1));
+        self.version_count += usize::from(versions.pop_if(|last| last.lifetime.start == key.position).is_none());
+        let lifetime = Lifetime { start: key.position, ..Lifetime::default() };
+        versions.push(PendingVersion { lifetime, byte_count, is_unobtainable: false });
+    }
+
+    /// Call for an operation that gives its subject the path of `predecessor`, which can belong to another shard. `byte_count` is that
+    /// of the chunks of the subject, if the operation shows it.
+    pub fn add_predecessor(&mut self, operation: VersionKey, predecessor: VersionKey, byte_count: Option<u64>) {
+        if predecessor.position > self.settled {
+            let (position, role) = (operation.position, UNENDED_PREDECESSOR);
+            let discard = Discard { position, role, source: operation, is_unobtainable: false };
+            self.discards.entry(predecessor).or_insert(discard).role = role;
+            self.add_rewrite(operation, predecessor, byte_count);
+        }
+    }
+
+    /// Records that the ledger has been given all operations up to `position`.
+    pub fn advance_scan(&mut self, position: u64) {
+        self.scanned = position;
+    }
+
+    fn add_rewrite(&mut self, operation: VersionKey, predecessor: VersionKey, byte_count: Option<u64>) {
+        let rewrite = self.rewrites.entry(operation.subject).or_default();
+        rewrite.predecessors.push(predecessor);
+        (rewrite.byte_count, rewrite.position) = (byte_count, operation.position);
+    }
+
+    /// The version with which a rewrite is discarded counts as whole, and so replaces its predecessors, unless it has no chunks.
+    fn continue_rewrite(&mut self, VersionKey { position, subject }: VersionKey, ending: Ending, byte_count: u64) {
+        let Some(rewrite) = self.rewrites.get_mut(&subject) else { return };
+        let previous_bytes = rewrite.byte_count.replace(byte_count);
+        let is_discarded = match ending {
+            Ending::Edit => previous_bytes > Some(byte_count),
+            Ending::Truncation => previous_bytes > Some(0),
+            Ending::Unlink | Ending::UnlinkWithUnknownRewrite => previous_bytes != Some(0),
+            Ending::RenameOver => true,
+        };
+        if !is_discarded && ending != Ending::Edit && byte_count == 0 {
+            return;
+        }
+        let end = std::mem::replace(&mut rewrite.position, position);
+        for key in &rewrite.predecessors {
+            if let Some(discard) = self.discards.get_mut(key) {
+                discard.role = if is_discarded { Role::Predecessor { end } } else { UNENDED_PREDECESSOR };
+            }
+        }
+        if is_discarded {
+            self.rewrites.remove(&subject);
+        }
+    }
+}
+
+/// What the rows and the fetches show.
+impl VersionLedger {
+    /// Records that the rows lacked the version at the commit timestamp `timestamp`, and returns its lifetime.
+    pub fn record_removal(&mut self, key: VersionKey, timestamp: u64) -> Lifetime {
+        let Some(PendingVersion { lifetime, .. }) = self.find_version_mut(key) else {
+            return Lifetime { start: key.position, end: Some(key.position), removed_by: None };
+        };
+        lifetime.removed_by = Some(lifetime.removed_by.map_or(timestamp, |earlier| earlier.min(timestamp)));
+        *lifetime
+    }
+
+    /// Records that a file has the version although the site has merged up to `position`: a concurrent operation has kept it.
+    pub fn record_presence(&mut self, key: VersionKey, position: u64) {
+        if let Some(PendingVersion { lifetime, .. }) = self.find_version_mut(key) {
+            lifetime.end.take_if(|end| *end <= position);
+            lifetime.removed_by = None;
+        }
+    }
+
+    pub fn record_fetch(&mut self, key: VersionKey) {
+        self.discards.remove(&key);
+        self.remove_versions(key.subject, key.position..=key.position);
+    }
+
+    /// Records that no site can supply a version that only points need.
+    pub fn record_unobtainable_version(&mut self, key: VersionKey) {
+        self.find_version_mut(key).into_iter().for_each(|version| version.is_unobtainable = true);
+    }
+
+    /// Records that no site can supply a discarded version.
+    pub fn record_unobtainable_discard(&mut self, key: VersionKey) {
+        self.discards.entry(key).and_modify(|discard| discard.is_unobtainable = true);
+    }
+
+    /// Forgets the versions of `subject` at `positions`, which are fetched or skipped. Their discards remain.
+    pub fn remove_versions(&mut self, subject: u64, positions: RangeInclusive<u64>) {
+        let Some(versions) = self.versions.get_mut(&subject) else { return };
+        let start = versions.partition_point(|version| version.lifetime.start < *positions.start());
+        let end = versions.partition_point(|version| version.lifetime.start <= *positions.end());
+        self.version_count -= versions.drain(start..end).count();
+        if versions.is_empty() {
+            self.versions.remove(&subject);
+        }
+    }
+
+    /// Like [`Self::remove_versions`], for all subjects.
+    pub fn remove_all_versions(&mut self, through: u64) {
+        for subject in Vec::from_iter(self.versions.keys().copied()) {
+            self.remove_versions(subject, 0..=through);
+        }
+    }
+
+    fn find_version_mut(&mut self, key: VersionKey) -> Option<&mut PendingVersion> {
+        let versions = self.versions.get_mut(&key.subject)?;
+        let index = versions.binary_search_by_key(&key.position, |version| version.lifetime.start).ok()?;
+        Some(&mut versions[index])
+    }
+
+    /// Forgets what no present or later point can need.
+    pub fn follow_directive(&mut self, directive: &FetchDirective) {
+        self.settled = self.settled.max(directive.settled);
+        self.discards = self.discards.split_off(&VersionKey { position: self.settled + 1, subject: 0 });
+        self.summarized_discards.take_if(|positions| *positions.end() <= self.settled);
+        let mut excess_count = self.discards.len().saturating_sub(MAX_DISCARD_COUNT);
+        self.discards.retain(|key, discard| {
+            if matches!(discard.role, Role::Predecessor { end } if end <= directive.horizon.position)
+                && !list_positions(directive).any(|position| discard.is_needed(*key, position))
+            {
+                discard.role = Role::Replaced;
+            }
+            if excess_count == 0
+                || matches!(discard.role, Role::Predecessor { .. })
+                || self.rewrites.contains_key(&key.subject)
+            {
+                return true;
+            }
+            excess_count -= 1;
+            let (first, last) = self.summarized_discards.take().map_or((u64::MAX, 0), RangeInclusive::into_inner);
+            self.summarized_discards = Some(first.min(discard.position)..=last.max(discard.position));
+            false
+        });
+        self.rewrites.retain(|_, rewrite| {
+            rewrite.predecessors.retain(|key| self.discards.contains_key(key));
+            !rewrite.predecessors.is_empty()
+        });
+    }
+}
+
+/// Queries.
+impl VersionLedger {
+    pub fn get_scanned_position(&self) -> u64 {
+        self.scanned
+    }
+
+    /// A report takes time in proportion to it.
+    pub fn get_entry_count(&self) -> usize {
+        self.version_count + self.discards.len()
+    }
+
+    pub fn is_full(&self) -> bool {
+        self.version_count >= MAX_VERSION_COUNT
+    }
+
+    /// Whether [`Self::end_version`] can have an effect for `subject`.
+    pub fn has_subject(&self, subject: u64) -> bool {
+        self.versions.contains_key(&subject) || self.rewrites.contains_key(&subject)
+    }
+
+    pub fn is_ended_by_origin(&self, key: VersionKey) -> bool {
+        let versions = self.versions.get(&key.subject).into_iter().flatten();
+        versions.rev().find(|each| each.lifetime.start == key.position).is_some_and(|each| each.lifetime.end.is_some())
+    }
+
+    /// It has the points that the scan has reached. `is_incomplete` tells whether a version at a position is still being fetched.
+    pub fn create_report(
+        &self,
+        directive: &FetchDirective,
+        is_out_of_space: bool,
+        is_incomplete: impl Fn(u64) -> bool,
+    ) -> FetchReport {
+        let list_versions = |point| self.versions.values().flatten().filter(move |each| each.lifetime.contains(point));
+        let sum_bytes = |point| list_versions(point).map(|version| version.byte_count).fold(0, u64::saturating_add);
+        let describe_point = |&(point, is_complete): &(RecoveryPoint, bool)| {
+            let report = self.describe_discards(point, is_out_of_space);
+            if is_complete || !is_incomplete(point.position) {
+                return report;
+            }
+            let is_unobtainable = list_versions(point).any(|version| version.is_unobtainable);
+            PointReport { is_incomplete: true, is_unobtainable, missing_bytes: sum_bytes(point), ..report }
+        };
+        let points = directive.points.iter().filter(|(point, _)| point.position <= self.scanned);
+        FetchReport {
+            scanned: self.scanned,
+            missing_bytes: if self.scanned < directive.horizon.position {
+                u64::MAX
+            } else {
+                sum_bytes(directive.horizon)
+            },
+            is_out_of_space,
+            skipped_at: 0,
+            points: points.map(describe_point).collect(),
+        }
+    }
+
+    fn describe_discards(&self, point: RecoveryPoint, is_out_of_space: bool) -> PointReport {
+        let summarized = self.summarized_discards.as_ref().filter(|positions| *positions.start() <= point.position);
+        let last_discard = summarized.map_or(0, |positions| point.position.min(*positions.end()));
+        let mut report =
+            PointReport { point, last_discard, last_undecided_discard: last_discard, ..PointReport::default() };
+        for (&key, discard) in self.discards.iter().take_while(|(key, _)| key.position <= point.position) {
+            if discard.position <= point.position {
+                report.last_discard = report.last_discard.max(discard.position);
+                if discard.role == Role::Undecided {
+                    report.last_undecided_discard = report.last_undecided_discard.max(discard.position);
+                }
+            }
+            if discard.is_needed(key, point.position) && (discard.is_unobtainable || is_out_of_space) {
+                report.last_unobtainable_discard = report.last_unobtainable_discard.max(discard.position);
+            } else if discard.is_needed(key, point.position) {
+                probe!("data_sync.predecessor_needed");
+                report.lacks_predecessor = true;
+            }
+        }
+        report
+    }
+
+    /// Oldest first.
+    pub fn list_discard_fetches(&self, directive: &FetchDirective) -> impl Iterator<Item = DiscardFetch> {
+        self.discards.iter().filter(|(_, discard)| !discard.is_unobtainable).filter_map(|(&version, discard)| {
+            let is_optional = discard.role == Role::Undecided && directive.awaited_discards.contains(&discard.position);
+            let is_needed = is_optional || list_positions(directive).any(|each| discard.is_needed(version, each));
+            is_needed.then_some(DiscardFetch { is_optional, version, source: discard.source })
+        })
+    }
+
+    /// For a ledger of the origin's own log: the versions that it has ended, and that a site with `directive` can still need.
+    pub fn list_needed_versions(&self, directive: &FetchDirective) -> Vec<VersionKey> {
+        let is_needed = |start, end| {
+            start > directive.settled
+                && (end > directive.horizon.position
+                    || list_positions(directive).any(|each| (start..end).contains(&each)))
+        };
+        let versions = self.versions.iter().flat_map(|(&subject, versions)| {
+            let lifetimes = versions.iter().map(|version| version.lifetime);
+            let needed = lifetimes.filter(|lifetime| lifetime.end.is_some_and(|end| is_needed(lifetime.start, end)));
+            needed.map(move |lifetime| VersionKey { position: lifetime.start, subject })
+        });
+        let discards = self.discards.iter().filter(|(key, discard)| match discard.role {
+            Role::Undecided => directive.awaited_discards.contains(&discard.position),
+            Role::Predecessor { end } => is_needed(key.position, end),
+            Role::Replaced => false,
+        });
+        versions.chain(discards.map(|(&key, _)| key)).collect()
+    }
+}
+
+impl Discard {
+    /// Whether a point at `position` needs this version, which has `key`, as a predecessor.
+    fn is_needed(&self, key: VersionKey, position: u64) -> bool {
+        matches!(self.role, Role::Predecessor { end } if (key.position..end).contains(&position))
+    }
+}
+
+fn list_positions(directive: &FetchDirective) -> impl Iterator<Item = u64> {
+    directive.points.iter().map(|(point, _)| point.position).chain(directive.relayed_positions.iter().copied())
+}

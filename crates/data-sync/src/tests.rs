@@ -1,0 +1,324 @@
+//! The state machines together, for one shard. Positions and timestamps are nanoseconds of one clock.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use pandofs_runtime::codec::encode;
+use pandofs_types::SiteId;
+
+use super::*;
+
+const WINDOW_SECONDS: u64 = 30;
+const WINDOW: Duration = Duration::from_secs(WINDOW_SECONDS);
+
+/// A site that merges every operation at once, and fetches only what the test tells it to.
+struct Site {
+    now: Duration,
+    position: u64,
+    is_origin_available: bool,
+    is_out_of_space: bool,
+    origin: OriginTracker,
+    ledger: VersionLedger,
+    /// The missing versions, each with the position of its end.
+    missing: Vec<(VersionKey, u64)>,
+    points: RecoveryPoints,
+    tracker: PointTracker,
+    markers: BTreeSet<u64>,
+}
+
+impl Site {
+    fn new() -> Self {
+        Self {
+            now: Duration::from_secs(1),
+            position: 0,
+            is_origin_available: true,
+            is_out_of_space: false,
+            origin: OriginTracker::new(WINDOW, Duration::ZERO),
+            ledger: VersionLedger::default(),
+            missing: Vec::new(),
+            points: RecoveryPoints::new(0, 0),
+            tracker: PointTracker::new(WINDOW),
+            markers: BTreeSet::new(),
+        }
+    }
+
+    fn get_state(&self) -> RecoveryPoint {
+        RecoveryPoint { position: self.position, timestamp: self.now.as_nanos() as u64 }
+    }
+
+    fn get_directive(&self) -> FetchDirective {
+        self.tracker.create_directive(&self.points, &self.origin.get_status(self.now), self.get_state())
+    }
+
+    fn get_settled(&self) -> u64 {
+        self.points.get_window().settled.position
+    }
+
+    fn create_operation(&mut self, subject: u64) -> VersionKey {
+        self.now += Duration::from_millis(1);
+        self.position = self.now.as_nanos() as u64;
+        VersionKey { position: self.position, subject }
+    }
+
+    fn change_file(&mut self, subject: u64, ending: Ending, byte_count: u64) -> VersionKey {
+        let key = self.create_operation(subject);
+        self.ledger.end_version(key, ending, byte_count);
+        for (_, end) in self.missing.iter_mut().filter(|(version, _)| version.subject == subject) {
+            *end = key.position.min(*end);
+        }
+        if byte_count > 0 {
+            self.ledger.add_version(key, byte_count);
+            self.missing.push((key, u64::MAX));
+        }
+        key
+    }
+
+    fn write_file(&mut self, subject: u64, byte_count: u64) -> VersionKey {
+        self.change_file(subject, Ending::Edit, byte_count)
+    }
+
+    fn fetch_version(&mut self, key: VersionKey) {
+        self.ledger.record_fetch(key);
+        self.missing.retain(|(version, _)| *version != key);
+    }
+
+    fn commit_job(&mut self, has_operations: bool, is_at_marker: bool) {
+        self.now += Duration::from_millis(1);
+        self.points.record_job(CommittedJob {
+            state: self.get_state(),
+            has_operations,
+            is_at_marker,
+            ..Default::default()
+        });
+    }
+
+    fn merge_cut(&mut self) {
+        self.commit_job(true, false);
+    }
+
+    fn start_sync(&mut self) -> u64 {
+        let marker = self.create_operation(0).position;
+        self.markers.insert(marker);
+        self.commit_job(true, self.points.accepts_marker(marker, &self.origin.get_status(self.now)));
+        marker
+    }
+
+    /// `None` while the call waits, and then whether it is exact.
+    fn get_sync_result(&self, marker: u64) -> Option<bool> {
+        let is_waiting = self.points.list_unconfirmed_markers().any(|each| each == marker);
+        (self.points.get_synced_position() >= marker && !is_waiting)
+            .then(|| self.points.list_exact_markers().any(|each| each == marker))
+    }
+
+    fn list_fetches(&self) -> Vec<(VersionKey, bool)> {
+        self.ledger
+            .list_discard_fetches(&self.get_directive())
+            .map(|fetch| (fetch.version, fetch.is_optional))
+            .collect()
+    }
+
+    fn run_seconds(&mut self, seconds: u64) {
+        for _ in 0..4 * seconds {
+            self.now += Duration::from_millis(249);
+            for &marker in &self.markers {
+                self.origin.renew_call(&[SiteId(1)], marker - 1, Some(marker), self.now);
+            }
+            self.origin.record_poll(self.is_origin_available.then_some(self.position), self.now);
+            let directive = self.get_directive();
+            self.ledger.follow_directive(&directive);
+            let is_incomplete =
+                |position| self.missing.iter().any(|&(key, end)| (key.position..end).contains(&position));
+            let report = &self.ledger.create_report(&directive, self.is_out_of_space, is_incomplete);
+            let origin = &self.origin.get_status(self.now);
+            let poll = PollResult { report, origin, is_origin_reachable: true, state: self.get_state() };
+            self.tracker.handle_poll(&mut self.points, &poll, self.now);
+            self.commit_job(false, false);
+        }
+    }
+}
+
+#[test]
+fn a_target_is_replaced_only_by_a_state_that_has_lacked_under_half_as_much_for_the_window() {
+    for (byte_count, is_replaced) in [(50, false), (49, true)] {
+        let mut site = Site::new();
+        let version = site.write_file(1, 100);
+        site.merge_cut();
+        site.change_file(1, Ending::Unlink, 0);
+        site.write_file(2, byte_count);
+        site.merge_cut();
+        for (seconds, is_target) in [(WINDOW_SECONDS - 1, true), (3, !is_replaced)] {
+            site.run_seconds(seconds);
+            assert_eq!(site.points.list_pending_positions().eq([version.position]), is_target, "{byte_count}");
+        }
+    }
+}
+
+#[test]
+fn only_the_discard_of_a_missing_version_delays_settling() {
+    for is_held in [false, true] {
+        let mut site = Site::new();
+        let version = site.write_file(1, 100);
+        site.change_file(1, Ending::RenameOver, 0);
+        if is_held {
+            site.fetch_version(version);
+        }
+        site.merge_cut();
+        for (seconds, is_settled) in [(1, is_held), (WINDOW_SECONDS - 2, is_held), (3, true)] {
+            site.run_seconds(seconds);
+            assert_eq!(site.get_settled() == site.position, is_settled, "{is_held}");
+        }
+    }
+}
+
+#[test]
+fn the_window_does_not_pass_during_an_outage_of_the_origin() {
+    let mut site = Site::new();
+    site.write_file(1, 100);
+    site.change_file(1, Ending::Unlink, 0);
+    let marker = site.start_sync();
+    for (is_origin_available, seconds, result) in
+        [(true, 20, None), (false, 100, None), (true, 8, None), (true, 4, Some(true))]
+    {
+        site.is_origin_available = is_origin_available;
+        site.run_seconds(seconds);
+        assert_eq!(site.get_sync_result(marker), result);
+    }
+}
+
+#[test]
+fn sync_needs_a_version_that_becomes_a_predecessor_after_its_marker() {
+    let mut site = Site::new();
+    let version = site.write_file(1, 100);
+    site.change_file(1, Ending::Unlink, 0);
+    let marker = site.start_sync();
+    site.run_seconds(20);
+    assert_eq!(site.list_fetches(), [(version, true)]);
+    let creation = site.create_operation(2);
+    site.ledger.add_predecessor(creation, version, Some(0));
+    site.merge_cut();
+    site.run_seconds(100);
+    assert_eq!(
+        (site.get_sync_result(marker), site.get_settled(), site.list_fetches()),
+        (None, 0, vec![(version, false)])
+    );
+    site.fetch_version(version);
+    site.run_seconds(1);
+    assert_eq!((site.get_sync_result(marker), site.get_settled()), (Some(true), site.position));
+}
+
+#[test]
+fn a_rewrite_replaces_its_predecessor_only_if_it_is_discarded_with_chunks() {
+    for byte_count in [0, 100] {
+        let mut site = Site::new();
+        let first = site.write_file(1, 100);
+        let second = site.change_file(1, Ending::Truncation, byte_count);
+        site.change_file(1, Ending::Truncation, 5);
+        site.merge_cut();
+        site.run_seconds(1);
+        assert_eq!(site.list_fetches(), [(if byte_count == 0 { first } else { second }, false)]);
+    }
+}
+
+#[test]
+fn each_unlink_of_format_3_has_a_predecessor_unless_the_origin_has_freed_it() {
+    let mut site = Site::new();
+    let version = site.write_file(1, 100);
+    site.change_file(1, Ending::UnlinkWithUnknownRewrite, 0);
+    site.merge_cut();
+    site.run_seconds(100);
+    assert_eq!((site.get_settled(), site.list_fetches()), (0, vec![(version, false)]));
+    site.ledger.record_unobtainable_discard(version);
+    site.run_seconds(1);
+    assert_eq!(site.get_settled(), site.position);
+}
+
+#[test]
+fn a_full_site_settles_without_a_predecessor_only_a_window_into_its_rewrite() {
+    let mut site = Site { is_out_of_space: true, ..Site::new() };
+    site.write_file(1, 100);
+    let fragment = site.change_file(1, Ending::Truncation, 5);
+    site.fetch_version(fragment);
+    let marker = site.start_sync();
+    site.run_seconds(WINDOW_SECONDS - 1);
+    assert_eq!((site.get_sync_result(marker), site.get_settled()), (None, 0));
+    site.run_seconds(3);
+    assert_eq!((site.get_sync_result(marker), site.get_settled()), (Some(false), site.position));
+}
+
+#[test]
+fn a_fifth_overlapping_sync_succeeds_at_a_later_point() {
+    let mut site = Site::new();
+    let (versions, markers): (Vec<_>, Vec<_>) = (0..5).map(|_| (site.write_file(1, 100), site.start_sync())).unzip();
+    for &version in &versions[1..] {
+        site.fetch_version(version);
+    }
+    site.run_seconds(1);
+    let results = Vec::from_iter(markers.iter().map(|&marker| site.get_sync_result(marker)));
+    assert_eq!((results, site.get_settled()), (vec![None, Some(true), Some(true), Some(true), Some(false)], 0));
+}
+
+#[test]
+fn the_previous_state_is_retained_for_the_window_even_across_a_failover() {
+    let mut site = Site::new();
+    site.run_seconds(100);
+    site.change_file(1, Ending::Unlink, 0);
+    site.merge_cut();
+    let previous_state = site.get_state().timestamp - 1;
+    site.run_seconds(20);
+    site.tracker = PointTracker::new(WINDOW);
+    site.run_seconds(WINDOW_SECONDS - 1);
+    assert_eq!((site.points.list_pins()[0], site.points.get_releasable_position()), (previous_state, 0));
+    site.run_seconds(3);
+    assert_eq!(site.points.get_releasable_position(), site.position);
+    assert_eq!((site.points.list_pins(), site.points.list_retained_ranges()), (vec![], vec![]));
+}
+
+#[test]
+fn a_busy_origin_has_a_bounded_number_of_points() {
+    let mut site = Site::new();
+    for subject in 0..300 {
+        site.write_file(subject, 100);
+        site.change_file(subject, Ending::Unlink, 0);
+        site.merge_cut();
+        site.run_seconds(1);
+        assert!(site.points.list_pins().len() < 100, "{:?}", site.points);
+    }
+    assert!(Duration::from_nanos(site.position - site.get_settled()) < WINDOW + Duration::from_secs(5));
+}
+
+#[test]
+fn calls_share_a_marker_and_lose_it_when_they_expire() {
+    let (mut origin, at) = (OriginTracker::new(WINDOW, Duration::ZERO), Duration::from_millis);
+    origin.record_poll(Some(20), at(0));
+    let renew_calls =
+        |origin: &mut OriginTracker| [10, 20].map(|position| origin.renew_call(&[SiteId(1)], position, None, at(0)));
+    assert_eq!(renew_calls(&mut origin), [None; 2]);
+    assert_eq!([20, 19].map(|synced| origin.find_due_marker(|_| synced, at(0))), [None, Some(20)]);
+    origin.record_marker(21, at(0));
+    assert_eq!(renew_calls(&mut origin), [Some(21); 2]);
+
+    origin.record_poll(Some(30), at(100));
+    origin.renew_call(&[SiteId(1)], 30, None, at(100));
+    assert_eq!([499, 500].map(|time| origin.find_due_marker(|_| 0, at(time))), [None, Some(30)]);
+    assert!(!origin.get_status(at(500)).is_marker_obsolete(21));
+    origin.record_poll(Some(30), at(7000));
+    assert!(origin.get_status(at(7000)).is_marker_obsolete(21));
+}
+
+#[test]
+fn a_full_site_evicts_the_oldest_versions_only_if_that_makes_room() {
+    assert_eq!(select_evictions(&[20, 24, 24, 24], 24, 0), 2);
+    assert_eq!(select_evictions(&[20, 24, 24, 24], 24, 10), 1);
+    assert_eq!(select_evictions(&[24], 20, 0), 0, "the only earlier version is spared");
+    assert_eq!(select_evictions(&[24, 1, 1], 20, 0), 0, "fragments are no substitute for it");
+    assert_eq!(select_evictions(&[5, 24], 20, 0), 0);
+}
+
+#[test]
+fn points_have_their_stored_encoding() {
+    let mut points = RecoveryPoints::new(0, 0);
+    let state = RecoveryPoint { position: 7, timestamp: 9 };
+    points.record_job(CommittedJob { state, has_operations: true, is_at_marker: true, ..Default::default() });
+    let expected = [&[2, 0, 8, 3, 0, 7, 9, 0, 1, 7, 9, 0, 0, 1, 8][..], &[255; 9], &[1, 0, 0, 0]].concat();
+    assert_eq!(encode(&points)[..], expected);
+}

@@ -1,0 +1,187 @@
+//! Runs in which jobs replace files faster than the links ship them, until their site is lost. They check promise P2.
+//!
+//! The checks know the *lineage* of each version: the logical file of the job that wrote it. The product does not.
+
+mod checks;
+mod jobs;
+
+use std::cell::{Cell, RefCell};
+use std::future::pending;
+use std::pin::pin;
+use std::rc::Rc;
+use std::time::Duration;
+
+use futures_util::future::{join_all, join3, select};
+use pandofs_admin::recover_lost_files;
+use pandofs_client::{Client, Credentials};
+use pandofs_progress::retire_sites;
+use pandofs_runtime::probe;
+use pandofs_runtime_sim::{LinkConditions, Simulation};
+use pandofs_server::{NodeOptions, SimulatedCluster};
+use pandofs_transport::{Layout, ShardId, SiteId};
+
+use self::jobs::Lineage;
+use crate::Outcome;
+use crate::random::Random;
+use crate::recorder::Recorder;
+
+const ORIGIN: SiteId = SiteId(0);
+const SITE_NAMES: [&str; 3] = ["austin", "munich", "sydney"];
+const REWRITE_WINDOW: Duration = Duration::from_secs(8);
+const TIME_LIMIT: Duration = Duration::from_secs(600);
+const TIMEOUT: Duration = Duration::from_secs(200);
+
+/// Like [`crate::PROBES`].
+pub const RECOVERY_PROBES: &[(&str, u64)] = &[
+    ("data_sync.marker_confirmed", 50),
+    ("data_sync.predecessor_needed", 50),
+    ("data_sync.settling_delayed", 50),
+    ("data_sync.target_replaced", 50),
+    ("simulator.recovery.earlier_version_restored", 50),
+    ("simulator.recovery.held_version_checked", 50),
+    ("simulator.recovery.lag_drained", 50),
+    ("simulator.recovery.leader_killed", 50),
+    ("simulator.recovery.sync_inexact", 50),
+    ("store.point_version_unobtainable", 1000),
+];
+
+struct Run {
+    cluster: Rc<SimulatedCluster>,
+    /// No save, call of `sync` or fault starts after it.
+    end_time: Duration,
+    lineages: RefCell<Vec<Rc<Lineage>>>,
+    /// When leaders of the origin were killed.
+    origin_fault_times: RefCell<Vec<Duration>>,
+    /// What was saved by then has been reported as outside the lag.
+    settled_time: Cell<Duration>,
+    /// The start of the last `sync` that has succeeded.
+    synced_time: Cell<Duration>,
+}
+
+/// Like [`crate::run_seed`], for a run of this module.
+pub fn run_recovery_seed(seed: u64) -> Outcome {
+    Simulation::run(seed, async |simulation| {
+        simulation.set_time_limit(TIME_LIMIT);
+        let recorder = Recorder::install(std::iter::empty());
+        let run = Run::start(simulation).await;
+        let job_count = simulation.choose(&[1, 1, 2, 4]);
+        let sync_count = simulation.choose(&[0, 0, 2, 6, 30]);
+        let waits_for_idle = simulation.generate_bool(15);
+        let load = async {
+            let jobs = join_all((0..job_count).map(|_| run.run_jobs()));
+            let calls = pin!(join3(jobs, join_all((0..sync_count).map(|_| run.run_sync())), run.inject_faults()));
+            if waits_for_idle {
+                let lift_limit = async {
+                    run.sleep_until(run.end_time).await;
+                    simulation.set_wan_bandwidth(None);
+                    pending::<()>().await
+                };
+                select(calls, pin!(lift_limit)).await;
+                run.check_liveness().await;
+            } else {
+                select(calls, pin!(run.sleep_until(run.end_time))).await;
+            }
+        };
+        select(Box::pin(load), Box::pin(run.sample_positions())).await;
+        run.retire_origin().await;
+        run.check_successors().await;
+        Outcome {
+            seed,
+            trace_digest: simulation.get_trace_digest(),
+            simulated_time: simulation.get_time(),
+            convergence_time: Duration::ZERO,
+            checked_state_count: 0,
+            probe_counts: recorder.finish().1,
+        }
+    })
+}
+
+impl Run {
+    async fn start(simulation: &Simulation) -> Self {
+        let site_names = &SITE_NAMES[..simulation.choose(&[2, 2, 3])];
+        let layout = Layout::create_uniform(site_names, 3, simulation.choose(&[1, 2, 4]));
+        let mut options = NodeOptions::default();
+        options.consensus.segment_bytes = 32 << 10;
+        options.store.rewrite_window = REWRITE_WINDOW;
+        options.store.cut_bytes = simulation.choose(&[(256, 1024), options.store.cut_bytes]);
+        options.namespace.split_threshold = simulation.choose(&[1, options.namespace.split_threshold]);
+        options.namespace.content_collection_interval = Duration::from_millis(500);
+        let wan_delay = Duration::from_millis(simulation.choose(&[5, 40, 125]));
+        simulation.set_wan_conditions(LinkConditions::with_delay(wan_delay, wan_delay / 4));
+        let cluster = SimulatedCluster::start(simulation, layout, options).await;
+        cluster.wait_for_replication().await;
+        simulation.set_wan_bandwidth(Some(simulation.choose(&[1, 2, 5])));
+        Self {
+            cluster,
+            end_time: simulation.get_time() + REWRITE_WINDOW + simulation.generate_duration(7 * REWRITE_WINDOW),
+            lineages: RefCell::default(),
+            origin_fault_times: RefCell::default(),
+            settled_time: Cell::default(),
+            synced_time: Cell::default(),
+        }
+    }
+
+    fn get_time(&self) -> Duration {
+        self.cluster.simulation.get_time()
+    }
+
+    async fn sleep_until(&self, time: Duration) {
+        self.cluster.simulation.sleep(time.saturating_sub(self.get_time())).await;
+    }
+
+    async fn sleep_up_to(&self, limit: Duration) {
+        self.cluster.simulation.sleep(self.cluster.simulation.generate_duration(limit)).await;
+    }
+
+    fn list_survivors(&self) -> Vec<SiteId> {
+        self.cluster.layout.list_sites().filter(|&site| site != ORIGIN).collect()
+    }
+
+    fn create_client(&self, site: SiteId) -> Client {
+        Client::new(self.cluster.create_client_router(site, true), site, Credentials::ROOT)
+    }
+
+    /// One fault at a time: a failover, a partition or a broken link.
+    async fn inject_faults(&self) {
+        let (cluster, simulation) = (&self.cluster, &self.cluster.simulation);
+        let (sites, shards) =
+            (Vec::from_iter(cluster.layout.list_sites()), Vec::from_iter(cluster.layout.list_shards()));
+        let interval = simulation.choose(&[1, 3, 20]) * REWRITE_WINDOW;
+        loop {
+            self.sleep_until(self.end_time.min(self.get_time() + simulation.generate_duration(interval))).await;
+            if self.get_time() >= self.end_time {
+                return;
+            }
+            let (site, shard) =
+                (simulation.choose(&sites), simulation.choose(&[ShardId::TOPOLOGY, simulation.choose(&shards)]));
+            tracing::info!("{:?}: a fault of {site:?}", self.get_time());
+            if simulation.generate_bool(30) {
+                let peers = sites.iter().filter(|&&peer| peer != site && simulation.generate_bool(75));
+                peers.for_each(|&peer| simulation.cut_link(site, peer));
+                self.sleep_up_to(2 * REWRITE_WINDOW).await;
+                simulation.heal_network();
+            } else if let Some(node) = cluster.find_leader(site, shard).await {
+                probe!("simulator.recovery.leader_killed");
+                self.origin_fault_times.borrow_mut().extend((site == ORIGIN).then(|| self.get_time()));
+                cluster.kill_node_with_power_loss(node);
+                cluster.restart_node(node);
+                cluster.wait_for_voters().await;
+            }
+        }
+    }
+
+    async fn retire_origin(&self) {
+        let (cluster, simulation) = (&self.cluster, &self.cluster.simulation);
+        cluster.layout.list_nodes(ORIGIN).for_each(|node| cluster.kill_node(node));
+        self.lineages.borrow().iter().for_each(|lineage| lineage.end_rewrite(self.get_time()));
+        simulation.heal_network();
+        simulation.set_wan_bandwidth(None);
+        // Two rounds of the chunk collector free what the survivors do not retain.
+        simulation.sleep(simulation.choose(&[Duration::ZERO, Duration::from_secs(20)])).await;
+        let retirements = retire_sites(&cluster.administrator, &[ORIGIN], TIMEOUT).await.expect("the survivors agree");
+        let report_file = |file| tracing::info!("{file:?}");
+        recover_lost_files(&cluster.administrator, &retirements, TIMEOUT, report_file)
+            .await
+            .expect("the survivors recover");
+    }
+}

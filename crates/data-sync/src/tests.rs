@@ -125,6 +125,7 @@ impl Site {
             }
             self.origin.record_poll(self.is_origin_available.then_some(self.position), self.now);
             let directive = self.get_directive();
+            self.ledger.advance_scan(self.position);
             self.ledger.follow_directive(&directive);
             let is_incomplete =
                 |position| self.missing.iter().any(|&(key, end)| (key.position..end).contains(&position));

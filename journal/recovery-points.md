@@ -37,3 +37,5 @@ implementation had to decide beyond it. All figures are from simulated clusters.
 - `Displaced` rows are still written beside `Touched` rows. Deleting them needs a conversion of those of format 3, and a touch for the final ownership of a purged file.
 - The planted bugs of these rules have not been run, and `scripts/planted-bugs` does not pass `--recovery`.
 - The simulator's recovery runs have no full disks and no backlog of format 3.
+- With the retirement of 0.3.0, 11 of the recovery runs 0 to 39 fail: seeds 2, 4, 5, 10, 14, 15, 17, 19, 24, 31 and 39. A protected version is neither in the
+  tree nor in `lost+found`. In seeds 2, 10 and 24 the retirement restored a fragment. It is not known whether the survivors still held the data.

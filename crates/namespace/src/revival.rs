@@ -123,5 +123,12 @@ pub(crate) fn check_not_revived(
 ) -> Result<(), Failure<Interrupt>> {
     let is_revived = file.record.is_deleted()
         && load_handle_target(file.inode, OPENED_NOW, source)?.is_some_and(|target| target.inode != file.inode);
-    if is_revived { Err(Error::AlreadyRevived.into()) } else { Ok(()) }
+    if is_revived {
+        Err(Error::AlreadyRevived.into())
+    } else if file.record.is_replaced() {
+        // The kernel then resolves the path of the call again.
+        Err(Error::StaleInode.into())
+    } else {
+        Ok(())
+    }
 }

@@ -223,6 +223,10 @@ impl NamespaceService {
             | Call::ListConflicts { directory, .. } => {
                 validate_directory(directory)?;
             }
+            Call::CreateFiles(request) => crate::mutation::validate_copies(request)?,
+            Call::ReadFiles { inodes } if inodes.len() > pandofs_protocol::MAX_BATCH_FILE_COUNT => {
+                return Err(Error::InvalidArgument);
+            }
             Call::LeaseNames { names, .. } if names.len() > MAX_PAGE_ENTRIES as usize => {
                 return Err(Error::InvalidArgument);
             }

@@ -28,6 +28,7 @@ impl AccessMask {
     pub const WRITE: Self = Self(2);
     pub const EXECUTE: Self = Self(1);
     pub const READ_WRITE: Self = Self(6);
+    pub const READ_EXECUTE: Self = Self(5);
     pub const WRITE_EXECUTE: Self = Self(3);
 }
 
@@ -118,16 +119,29 @@ pub struct AttributeChanges {
     pub mtime: Option<TimeUpdate>,
 }
 
+impl AttributeChanges {
+    /// The changes that give a copy the ownership `source`, of which `cp -a` makes the first that is permitted: the owner and the
+    /// group, only the group, or neither. The last two clear the set-id bits.
+    pub fn list_preserving_changes(source: Ownership) -> [Self; 3] {
+        let (uid, gid, mode) = (Some(source.uid), Some(source.gid), source.mode as u16);
+        let plain = Self { mode: Some(mode & !(mode_bits::SET_UID | mode_bits::SET_GID)), ..Self::default() };
+        [Self { uid, gid, mode: Some(mode), ..plain }, Self { gid, ..plain }, plain]
+    }
+}
+
 /// Differs after any change to the content, attributes or links of a file that is not a directory.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ChangeToken {
     pub inode: Inode,
     version: Option<VersionId>,
     ctime: FileTime,
+    /// A merged change that is older than the last one leaves the ctime as it is.
+    ownership: Ownership,
+    link_count: u32,
 }
 
 impl From<Attributes> for ChangeToken {
-    fn from(Attributes { inode, version, ctime, .. }: Attributes) -> Self {
-        Self { inode, version, ctime }
+    fn from(attributes @ Attributes { inode, version, ctime, link_count, .. }: Attributes) -> Self {
+        Self { inode, version, ctime, ownership: attributes.get_ownership(), link_count }
     }
 }

@@ -9,10 +9,10 @@ use serde::{Deserialize, Serialize};
 
 use crate::cache::CacheRequest;
 use crate::{
-    AccessMask, Acquire, AttributeChanges, ChangeToken, ClaimTicket, ClaimWatch, Claimant, CommitFiles, Credentials,
-    DisplacementFilter, FileKind, FileLock, FilePoll, HandleRenewal, HandleTicket, HolderId, Inode, InodeToken,
-    ListingId, Location, LockHolder, LockRegistration, LockWait, MappingClaim, NameHash, NewDelegation, NewVersion,
-    Ownership, PROTOCOL_VERSION, RequestId, SetLocks, ShardMap, TimeUpdate, VersionId,
+    AccessMask, Acquire, AttributeChanges, ChangeToken, ClaimTicket, ClaimWatch, Claimant, CommitFiles, CreateFiles,
+    Credentials, DisplacementFilter, FileKind, FileLock, FilePoll, HandleRenewal, HandleTicket, HolderId, Inode,
+    InodeToken, ListingId, Location, LockHolder, LockRegistration, LockWait, MappingClaim, NameHash, NewDelegation,
+    NewVersion, Ownership, PROTOCOL_VERSION, RequestId, Restore, SetLocks, ShardMap, TimeUpdate, VersionId,
 };
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -172,6 +172,12 @@ pub enum Call {
     GetPlacementStamps { directories: Vec<Inode> },
     /// Like `SetAttributes`, for the descriptors of a removed directory at this site. `StaleInode` for any other inode.
     ChangeRemovedDirectory { inode: Inode, changes: AttributeChanges },
+    /// `SourceFiles`, for the first of `inodes`, which all have one home shard.
+    ReadFiles { inodes: Vec<Inode> },
+    /// `Inodes`, of the files that the call has created.
+    CreateFiles(CreateFiles),
+    /// `Attributes`, of the inode that has the content.
+    Restore(Restore),
 }
 
 /// `open(O_CREAT)`, `mknod` and `symlink`.
@@ -333,6 +339,8 @@ impl Call {
         matches!(
             self,
             Self::Create(_)
+                | Self::CreateFiles(_)
+                | Self::Restore(_)
                 | Self::MakeDirectory { .. }
                 | Self::Unlink { .. }
                 | Self::UnlinkUnchanged { .. }
@@ -406,6 +414,7 @@ impl Call {
             Self::Lookup { parent: directory, .. }
             | Self::LeaseNames { parent: directory, .. }
             | Self::Create(Create { parent: directory, .. })
+            | Self::CreateFiles(CreateFiles { parent: directory, .. })
             | Self::MakeDirectory { parent: directory, .. }
             | Self::Unlink { parent: directory, .. }
             | Self::UnlinkUnchanged { parent: directory, .. }
@@ -451,6 +460,13 @@ impl Call {
             | Self::RemoveDirectory { parent, name, .. }
             | Self::Link { parent, name, .. }
             | Self::Rename(Rename { source_parent: parent, source_name: name, .. }) => get_entry_shard(*parent, name),
+            Self::CreateFiles(CreateFiles { parent, files }) => {
+                get_entry_shard(*parent, files.first().map_or(&[], |file| &file.name))
+            }
+            Self::ReadFiles { inodes } => {
+                inodes.first().map_or(ShardId::TOPOLOGY, |inode| shards.get_home_shard(*inode))
+            }
+            Self::Restore(restore) => shards.get_home_shard(restore.expected.inode),
             Self::LeaseNames { parent, names } => get_entry_shard(*parent, names.first().map_or(&[], |name| name)),
             Self::Revive(revive) => shards.get_home_shard(revive.commit.inode),
             Self::Acquire(Acquire { file, .. }) | Self::WaitForLock(LockWait { file, .. }) => {

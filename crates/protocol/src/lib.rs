@@ -7,6 +7,7 @@
 mod attributes;
 pub mod cache;
 mod call;
+mod copy;
 mod credentials;
 mod delegation;
 mod directory_times;
@@ -28,6 +29,10 @@ pub use attributes::{
 pub use call::{
     Call, Commit, Create, ListDirectory, NewContent, NewFile, PurgedFile, Rename, Request, Revive, Truncation,
     XattrMode,
+};
+pub use copy::{
+    BATCH_BYTES, CreateFiles, FileCopy, MAX_BATCH_FILE_COUNT, Restore, SourceFile, Xattrs, append_name_suffix,
+    count_xattr_bytes, format_lost_name,
 };
 pub use credentials::{Capabilities, Capability, Credentials, MappedIds};
 pub use delegation::{

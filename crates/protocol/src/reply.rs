@@ -81,6 +81,8 @@ pub enum Reply {
     BlockingHolders(Vec<BlockingHolder>),
     /// For each directory, a number that changes when it gets another name or parent.
     PlacementStamps(Vec<u32>),
+    SourceFiles(Vec<Result<crate::SourceFile, Error>>),
+    Inodes(Vec<Inode>),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -7,8 +7,8 @@
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    AccessMask, Acquire, Call, Commit, CommitFiles, CommitTarget, Create, Inode, ListDirectory, LockWait, MappingClaim,
-    Rename, SetLocks,
+    AccessMask, Acquire, Call, Commit, CommitFiles, CommitTarget, Create, CreateFiles, Inode, ListDirectory, LockWait,
+    MappingClaim, Rename, SetLocks,
 };
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -43,6 +43,7 @@ impl Call {
             Self::Lookup { parent: inode, .. }
             | Self::LeaseNames { parent: inode, .. }
             | Self::Create(Create { parent: inode, .. })
+            | Self::CreateFiles(CreateFiles { parent: inode, .. })
             | Self::MakeDirectory { parent: inode, .. }
             | Self::Unlink { parent: inode, .. }
             | Self::UnlinkUnchanged { parent: inode, .. }
@@ -98,6 +99,8 @@ impl Call {
             Self::Link { inode, parent, .. } => vec![*inode, *parent],
             Self::Rename(Rename { source_parent, target_parent, .. }) => vec![*source_parent, *target_parent],
             Self::RequestToken { .. }
+            | Self::ReadFiles { .. }
+            | Self::Restore(_)
             | Self::ListDisplacements { .. }
             | Self::ListPendingFiles { .. }
             | Self::GetStatistics { .. }

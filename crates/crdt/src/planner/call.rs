@@ -103,6 +103,8 @@ pub enum Call {
         source: Location,
         target: Location,
     },
+    /// Gives all names of a regular file to a new inode, and empties the old one.
+    ReplaceFile(super::FileReplacement),
 }
 
 #[derive(Clone, Copy, Debug)]

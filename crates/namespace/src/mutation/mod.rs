@@ -9,6 +9,7 @@ mod attributes;
 mod commit_files;
 mod commit_group;
 mod content;
+mod copies;
 mod copy_access;
 mod copy_location;
 mod delegation;
@@ -43,6 +44,7 @@ use smallvec::SmallVec;
 
 pub(crate) use self::commit_files::validate_commits;
 pub(crate) use self::commit_group::validate_group;
+pub(crate) use self::copies::validate_copies;
 use self::excerpt::{Excerpt, ExcerptRequest, serve_excerpt};
 use self::view::LockedHeader;
 use crate::application::NodeState;
@@ -215,6 +217,8 @@ impl Mutation<'_, '_> {
         let locate = |parent: &Inode, name: &Bytes| Location::new(*parent, name.clone());
         match call {
             Call::Create(create) => self.create_file(create).map(Reply::File),
+            Call::CreateFiles(request) => self.create_files(request).map(Reply::Inodes),
+            Call::Restore(restore) => self.restore_file(restore).map(Reply::Attributes),
             Call::MakeDirectory { parent, name, mode } => {
                 self.make_directory(locate(parent, name), *mode).map(Reply::Attributes)
             }

@@ -151,7 +151,7 @@ impl NamespaceService {
     }
 
     /// Whether `user` may look up `inode`, and has the access `mask` if it is a directory.
-    async fn is_accessible(
+    pub(super) async fn is_accessible(
         &self,
         shard: ShardId,
         user: &User,

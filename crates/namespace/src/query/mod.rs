@@ -10,6 +10,7 @@ mod listing;
 mod partitions;
 mod peer;
 mod point;
+mod source_files;
 pub(crate) mod tokens;
 mod union_conflicts;
 
@@ -51,6 +52,9 @@ impl NamespaceService {
             }
             Call::ListDisplacements { filter, cursor, .. } => {
                 Ok(Reply::Displacements(Box::pin(self.list_displacements(shard, user, filter, cursor)).await?))
+            }
+            Call::ReadFiles { inodes } => {
+                Ok(Reply::SourceFiles(Box::pin(self.read_source_files(shard, user, inodes)).await?))
             }
             Call::ListPendingFiles { origin, cursor, .. } => {
                 Ok(Reply::PendingFiles(Box::pin(self.list_pending_files(shard, user, *origin, *cursor)).await?))

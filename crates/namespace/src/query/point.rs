@@ -174,7 +174,7 @@ impl PointReader<'_, '_> {
         Ok(statistics)
     }
 
-    fn read_stored_attributes(&mut self, inode: Inode) -> ReadResult<(FileKind, StoredAttributes)> {
+    pub fn read_stored_attributes(&mut self, inode: Inode) -> ReadResult<(FileKind, StoredAttributes)> {
         let attributes = if is_directory_inode(inode) {
             Some(self.read_header(inode)?)
                 .filter(Header::is_known)

@@ -1,15 +1,9 @@
-//! Procedures that span many files, built on the client library: the recovery after a site's loss.
+//! Procedures that span many files, built on the client library: the recovery after a site's loss, and clones.
 
 mod admin_client;
-mod displacements;
-mod fallback;
-mod incomplete_files;
-mod lost_and_found;
-mod lost_files;
-mod occupants;
-mod replacement;
-mod unfinished_rewrites;
+mod clone;
+mod recovery;
 
 pub use admin_client::AdminClient;
-pub use incomplete_files::{EarlierVersion, IncompleteFile};
-pub use lost_files::{LostFile, RecoveryError, recover_lost_files};
+pub use clone::{CloneFailure, CloneReport};
+pub use recovery::{EarlierVersion, IncompleteFile, LostAndFound, LostFile, RecoveryError, recover_lost_files};

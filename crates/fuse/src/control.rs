@@ -10,13 +10,14 @@ use std::fs::File;
 use std::io;
 use std::os::fd::AsRawFd;
 use std::os::unix::ffi::OsStrExt;
+use std::path::Path;
 use std::rc::Rc;
 use std::time::Duration;
 
 use bytes::Bytes;
 use fuser::{Errno, FileHandle};
 use futures_util::future::try_join;
-use pandofs_admin::{AdminClient, IncompleteFile};
+use pandofs_admin::{AdminClient, CloneReport, IncompleteFile};
 use pandofs_client::{ChangeToken, Conflict, Inode};
 use pandofs_progress::{SyncError, format_site_name, get_site_names, get_site_position, wait_for_replication};
 use pandofs_runtime::codec::{decode, encode};
@@ -48,6 +49,7 @@ enum Command {
     ListIncompleteFiles,
     OpenLastCompleteVersion { name: Bytes },
     ReadOpenedVersion { offset: u64 },
+    CloneTree { source: Bytes, target: Bytes },
 }
 
 /// A file whose data the mount's site does not hold in full.
@@ -134,6 +136,12 @@ impl MountControl {
         self.run_command(&Command::ReadOpenedVersion { offset })
     }
 
+    /// Both paths are relative to the directory, and lead through no symbolic link. The inner error has ended the whole clone.
+    pub fn clone_tree(&self, source: &Path, target: &Path) -> io::Result<Result<CloneReport, String>> {
+        let [source, target] = [source, target].map(|path| Bytes::copy_from_slice(path.as_os_str().as_bytes()));
+        self.run_command(&Command::CloneTree { source, target })
+    }
+
     fn run_command<T: DeserializeOwned>(&self, command: &Command) -> io::Result<T> {
         let (command, mut buffer) = (encode(command), [0; BUFFER_BYTES]);
         let request = [&(command.len() as u16).to_le_bytes(), &command[..]].concat();
@@ -195,9 +203,20 @@ impl Context {
             Command::GetChangeToken { name } => {
                 encode(&ChangeToken::from(self.client.lookup(directory?.inode, &name).await?))
             }
-            Command::RemoveUnchangedFile { .. } if self.mount.flags.is_read_only => return Err(Errno::EROFS.into()),
+            Command::RemoveUnchangedFile { .. } | Command::CloneTree { .. } if self.mount.flags.is_read_only => {
+                return Err(Errno::EROFS.into());
+            }
             Command::RemoveUnchangedFile { name, expected } => {
                 encode(&self.client.remove_unchanged_file(directory?.inode, &name, expected).await?)
+            }
+            Command::CloneTree { source, target } => {
+                self.client.sync_earlier_edits().await?;
+                encode(
+                    &AdminClient::new(&self.client)
+                        .clone_path(directory?.inode, &source, &target)
+                        .await
+                        .map_err(|error| error.to_string()),
+                )
             }
             Command::ListIncompleteFiles => encode(&self.list_incomplete_files(directory?.inode).await?),
             Command::OpenLastCompleteVersion { name } => {

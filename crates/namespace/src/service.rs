@@ -85,6 +85,7 @@ impl NamespaceService {
         });
         router.runtime.spawn(service.clone().sweep_file_leaders());
         router.runtime.spawn(service.clone().pin_stable_cycles());
+        router.runtime.spawn(crate::collection::retirements::expire_retirements(service.store.clone()));
         for shard in router.layout.list_shards().skip(1) {
             router.runtime.spawn(service.clone().record_union_access(shard));
         }

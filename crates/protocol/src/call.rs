@@ -10,9 +10,9 @@ use serde::{Deserialize, Serialize};
 use crate::cache::CacheRequest;
 use crate::{
     AccessMask, Acquire, AttributeChanges, ChangeToken, ClaimTicket, ClaimWatch, Claimant, CommitFiles, CreateFiles,
-    Credentials, DisplacementFilter, FileKind, FileLock, FilePoll, HandleRenewal, HandleTicket, HolderId, Inode,
-    InodeToken, ListingId, Location, LockHolder, LockRegistration, LockWait, MappingClaim, NameHash, NewDelegation,
-    NewVersion, Ownership, PROTOCOL_VERSION, RequestId, Restore, SetLocks, ShardMap, TimeUpdate, VersionId,
+    Credentials, FileKind, FileLock, FilePoll, HandleRenewal, HandleTicket, HistoryQuery, HolderId, Inode, InodeToken,
+    ListingId, Location, LockHolder, LockRegistration, LockWait, MappingClaim, NameHash, NewDelegation, NewVersion,
+    Ownership, PROTOCOL_VERSION, RequestId, Restore, SetLocks, ShardMap, TimeUpdate, VersionId,
 };
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -140,8 +140,8 @@ pub enum Call {
     /// `Location`, of the inode in which a handle with this [`Commit::opened_at`] continues.
     /// `base` is set for a writer.
     LocateFile { inode: Inode, opened_at: u64, base: Option<VersionId> },
-    /// `Displacements`: those that `filter` selects, and whose content the user may read. The first cursor is empty.
-    ListDisplacements { shard: ShardId, filter: DisplacementFilter, cursor: Bytes },
+    /// `History`.
+    ReadHistory { shard: ShardId, query: HistoryQuery },
     /// `PendingFiles`: those with versions from `origin`. The first cursor is 0.
     ListPendingFiles { shard: ShardId, origin: SiteId, cursor: u64 },
     /// `Statistics`. The sum over all shards describes the site.
@@ -507,7 +507,7 @@ impl Call {
             | Self::ClaimMapping(MappingClaim { inode, .. })
             | Self::ListDirectory(ListDirectory { directory: inode, .. }) => shards.get_home_shard(*inode),
             Self::GetStatistics { shard }
-            | Self::ListDisplacements { shard, .. }
+            | Self::ReadHistory { shard, .. }
             | Self::ListPendingFiles { shard, .. }
             | Self::Peer { shard, .. } => *shard,
         }

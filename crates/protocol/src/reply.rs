@@ -7,8 +7,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::cache::LeasedValue;
 use crate::{
-    Acquisition, Attributes, BlockingHolder, ClaimRequests, ClaimSession, CommitResult, Content, DisplacementPage,
-    Error, FileKind, FileLock, FileRecalls, Inode, InodeToken, LockOutcome, NameHash, PendingFilePage, VersionId,
+    Acquisition, Attributes, BlockingHolder, ClaimRequests, ClaimSession, CommitResult, Content, Error, FileKind,
+    FileLock, FileRecalls, HistoryPage, Inode, InodeToken, LockOutcome, NameHash, PendingFilePage, VersionId,
 };
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -60,7 +60,7 @@ pub enum Reply {
     Path(Vec<PathComponent>),
     Conflicts(ConflictPage),
     Location(FileLocation),
-    Displacements(DisplacementPage),
+    History(HistoryPage),
     Statistics(Statistics),
     /// The renewal is `None` if the session is closed.
     Lease {

@@ -101,7 +101,7 @@ impl Call {
             Self::RequestToken { .. }
             | Self::ReadFiles { .. }
             | Self::Restore(_)
-            | Self::ListDisplacements { .. }
+            | Self::ReadHistory { .. }
             | Self::ListPendingFiles { .. }
             | Self::GetStatistics { .. }
             | Self::PollLease { .. }

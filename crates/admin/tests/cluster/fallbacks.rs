@@ -1,7 +1,7 @@
 //! What a path falls back to when the data of a remote update never arrives.
 
 use std::cell::RefCell;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -10,7 +10,7 @@ use pandofs_admin::{AdminClient, LostFile, RecoveryError, recover_lost_files};
 use pandofs_client::{AttributeChanges, Client, Credentials, FileKind, Inode, OpenOptions};
 use pandofs_fsck::check_cluster;
 use pandofs_progress::retire_sites;
-use pandofs_protocol::{Call, DisplacementFilter, Reply, Request, Response, XattrMode};
+use pandofs_protocol::{Call, HistoryQuery, HistoryRecord, Reply, Request, Response, XattrMode};
 use pandofs_transport::{Service, SiteId};
 
 use crate::fixture::{AUSTIN, Fixture, MUNICH, list_names, open_path, rename_path, run_test, run_test_with_sites};
@@ -40,11 +40,11 @@ const UPDATES: [&str; 16] = [
     "mkdir d/new; write d/new/f; rm d/sub/f; mv d/new d/sub; mv d e; mkdir d/sub; write d/sub/f",
 ];
 
-fn generate_content(label: impl std::fmt::Display) -> Bytes {
+pub fn generate_content(label: impl std::fmt::Display) -> Bytes {
     format!("{label:>15}\n").repeat(1000).into()
 }
 
-async fn run_script(fixture: &Fixture, client: &Client, root: &str, script: &str) {
+pub async fn run_script(fixture: &Fixture, client: &Client, root: &str, script: &str) {
     for command in script.split("; ") {
         let words = Vec::from_iter(command.split(' '));
         let path = format!("{root}/{}", words[1]);
@@ -70,8 +70,10 @@ async fn run_script(fixture: &Fixture, client: &Client, root: &str, script: &str
                 let (parent, name) = client.resolve_parent(target.as_bytes()).await.unwrap();
                 client.create_link(inode, parent, name).await.unwrap();
             }
-            "chmod" => {
-                let changes = AttributeChanges { mode: u16::from_str_radix(words[2], 8).ok(), ..Default::default() };
+            name @ ("chmod" | "chown" | "chgrp") => {
+                let [uid, gid] = ["chown", "chgrp"].map(|each| words[2].parse().ok().filter(|_| name == each));
+                let mode = u16::from_str_radix(words[2], 8).ok().filter(|_| name == "chmod");
+                let changes = AttributeChanges { uid, gid, mode, ..Default::default() };
                 client.set_attributes(client.resolve_path(path.as_bytes()).await.unwrap(), changes).await.unwrap();
             }
             "rm" => client.remove_file(resolve_parent().await.0, resolve_parent().await.1).await.unwrap(),
@@ -82,8 +84,13 @@ async fn run_script(fixture: &Fixture, client: &Client, root: &str, script: &str
     }
 }
 
-async fn retire_munich(fixture: &Fixture) -> Vec<LostFile> {
-    let (cluster, files) = (&fixture.cluster, RefCell::new(Vec::new()));
+pub async fn retire_munich(fixture: &Fixture) -> Vec<LostFile> {
+    retire_with_reports(fixture, &RefCell::default()).await
+}
+
+/// `files` gets each report at once.
+pub async fn retire_with_reports(fixture: &Fixture, files: &RefCell<Vec<LostFile>>) -> Vec<LostFile> {
+    let cluster = &fixture.cluster;
     cluster.layout.list_nodes(MUNICH).for_each(|node| cluster.kill_node(node));
     let retirements = retire_sites(&cluster.administrator, &[MUNICH], TIMEOUT).await.unwrap();
     recover_lost_files(&cluster.administrator, &retirements, TIMEOUT, |file| files.borrow_mut().push(file))
@@ -223,7 +230,7 @@ fn check_retirement(setup: &str, update: &str, reaction: &str, expected: &[(&str
     });
 }
 
-async fn read_tree(client: &Client) -> BTreeMap<String, Bytes> {
+pub async fn read_tree(client: &Client) -> BTreeMap<String, Bytes> {
     let (mut files, mut directories) = (BTreeMap::new(), vec![(Inode::ROOT, String::new())]);
     while let Some((directory, prefix)) = directories.pop() {
         for entry in client.list_directory(directory).await.unwrap() {
@@ -292,11 +299,12 @@ fn a_lost_version_counts_after_a_survivor_has_discarded_its_conflict_copy() {
 }
 
 #[test]
-fn recovery_names_a_lost_file_whose_truncation_is_not_saved() {
+fn recovery_waits_for_no_unsaved_truncation() {
     run_test(16, async |fixture| {
         let [reader, writer] = [AUSTIN, MUNICH].map(|site| fixture.create_client(site));
         let cluster = &fixture.cluster;
         run_script(&fixture, &writer, "", "write table; write output").await;
+        let old_output = writer.read_file(b"output").await.unwrap();
         cluster.wait_for_replication().await;
         cluster.simulation.drop_wan_file_data();
         run_script(&fixture, &writer, "", "write table; write output; sleep 3").await;
@@ -305,10 +313,8 @@ fn recovery_names_a_lost_file_whose_truncation_is_not_saved() {
         table.write_at(0, b"new").await.unwrap();
         let output = open_path(&reader, "output", OpenOptions::WRITE).await;
         output.set_size(0).await.unwrap();
-        let retirements = retire_sites(&cluster.administrator, &[MUNICH], TIMEOUT).await.unwrap();
-        let report = |file: LostFile| assert_eq!(file.path, "table");
-        let result = recover_lost_files(&cluster.administrator, &retirements, TIMEOUT, report).await;
-        assert_eq!(result, Err(RecoveryError::UnsavedTruncation { site: "austin".into(), path: "output".into() }));
+        assert_eq!(retire_munich(&fixture).await.len(), 2);
+        assert!(fixture.create_client(AUSTIN).read_file(b"output").await.unwrap() == old_output);
     });
 }
 
@@ -325,7 +331,7 @@ fn displaced_files_are_not_saved_in_a_directory_that_a_user_can_read() {
         assert_eq!(recover_files().await, Err(RecoveryError::DirectoryNameTaken("lost+found-munich".into())));
 
         rename_path(&reader, "lost+found-munich", "other").await;
-        assert_eq!(recover_files().await.unwrap(), ["lost+found-munich"]);
+        assert_eq!(recover_files().await.unwrap().directory_names, ["lost+found-munich"]);
         assert_eq!(reader.lookup(Inode::ROOT, b"lost+found-munich").await.unwrap().mode, 0o700);
     });
 }
@@ -418,100 +424,6 @@ fn an_alternative_version_is_saved_although_other_files_have_its_name() {
     });
 }
 
-/// The change starts at each step of the transfer of the file's name to a new inode, and after it.
-#[test]
-fn a_change_that_races_the_replacement_of_a_lost_file_is_kept() {
-    for (change, step) in ["mv", "chmod", "chgrp", "ln", "save", "rm"]
-        .into_iter()
-        .flat_map(|change| (0..12).map(move |step| (change, step)))
-    {
-        run_test(7, async |fixture| {
-            let [user, writer] = [AUSTIN, MUNICH].map(|site| fixture.create_client(site));
-            let set_mode = async |client: &Client, path: &[u8], mode| {
-                let changes = AttributeChanges { mode: Some(mode), ..AttributeChanges::default() };
-                client.set_attributes(client.resolve_path(path).await.unwrap(), changes).await.unwrap();
-            };
-            let directory = writer.create_directories(b"d", 0o755).await.unwrap();
-            writer.write_file(b"f", &generate_content("old")).await.unwrap();
-            set_mode(&writer, b"f", 0o640).await;
-            fixture.cluster.wait_for_replication().await;
-            fixture.cluster.simulation.drop_wan_file_data();
-            run_script(&fixture, &writer, "", "write tmp; mv tmp f; sleep 5").await;
-
-            let change_file = async {
-                while list_names(&user, Inode::ROOT).await.len() == 2 {}
-                for _ in 0..step {
-                    user.create_directories(format!("d/{step}").as_bytes(), 0o755).await.unwrap();
-                    user.remove_directory(directory, step.to_string().as_bytes()).await.unwrap();
-                }
-                match change {
-                    "mv" => rename_path(&user, "f", "d/f").await,
-                    "rm" => user.remove_file(Inode::ROOT, b"f").await.unwrap(),
-                    "chmod" => set_mode(&user, b"f", 0o600).await,
-                    "chgrp" => {
-                        let changes = AttributeChanges { gid: Some(77), ..AttributeChanges::default() };
-                        user.set_attributes(user.resolve_path(b"f").await.unwrap(), changes).await.unwrap();
-                    }
-                    "ln" => {
-                        user.create_link(user.resolve_path(b"f").await.unwrap(), Inode::ROOT, b"g").await.unwrap();
-                    }
-                    _ => user.write_file(b"f", b"saved").await.unwrap(),
-                }
-            };
-            let (reports, ()) = futures_util::future::join(retire_munich(&fixture), change_file).await;
-
-            if change == "rm" {
-                let names = list_names(&user, Inode::ROOT).await;
-                return assert!(names.iter().all(|name| !name.starts_with('f')), "rm {step}: {names:?}");
-            }
-            // A save that has opened the file before the transfer continues in the reported file, like any open handle.
-            let handle_path = reports.last().and_then(|report| report.handle_path.as_deref());
-            let path: &[u8] = if change == "mv" { b"d/f" } else { handle_path.unwrap_or(b"f") };
-            let attributes = user.get_attributes(user.resolve_path(path).await.unwrap()).await.unwrap();
-            let expected = if change == "save" { Bytes::from("saved") } else { generate_content("old") };
-            assert!(user.read_file(path).await.unwrap() == expected, "{change} {step}");
-            if handle_path.is_some() {
-                assert_eq!(change, "save", "{step}");
-                assert!(user.read_file(b"f").await.unwrap() == generate_content("old"), "{step}");
-            }
-            assert!(change != "chmod" || attributes.mode == 0o600, "{change} {step}");
-            let names = [list_names(&user, Inode::ROOT).await, list_names(&user, directory).await].concat();
-            let expected_count = 2 + usize::from(handle_path.is_some() || change == "ln");
-            assert_eq!(names.len(), expected_count, "{change} {step}: {names:?}");
-            assert!(change != "chgrp" || attributes.gid == 77, "{change} {step}");
-            assert!(change != "ln" || (attributes.link_count, attributes.mode) == (2, 0o640), "{change} {step}");
-        });
-    }
-}
-
-#[test]
-fn a_call_in_flight_during_the_replacement_of_a_lost_file_is_kept() {
-    run_test(7, async |fixture| {
-        let [user, writer] = [AUSTIN, MUNICH].map(|site| fixture.create_client(site));
-        let get_changes = |mode| AttributeChanges { mode: Some(mode), ..AttributeChanges::default() };
-        writer.write_file(b"f", &generate_content("old")).await.unwrap();
-        writer.set_attributes(writer.resolve_path(b"f").await.unwrap(), get_changes(0o640)).await.unwrap();
-        fixture.cluster.wait_for_replication().await;
-        fixture.cluster.simulation.drop_wan_file_data();
-        run_script(&fixture, &writer, "", "write tmp; mv tmp f; sleep 5").await;
-        let inode = user.resolve_path(b"f").await.unwrap();
-
-        let change_file = async {
-            while user.resolve_path(b"f").await.unwrap() == inode {}
-            fixture.cluster.simulation.sleep(Duration::from_millis(200)).await;
-            user.set_attributes(inode, get_changes(0o600)).await.unwrap();
-            let file = user.open_file(inode, OpenOptions { truncate: true, ..OpenOptions::WRITE }).await.unwrap();
-            file.append(b"saved").await.unwrap();
-            file.close().await.unwrap();
-        };
-        let (reports, ()) = futures_util::future::join(retire_munich(&fixture), change_file).await;
-
-        assert_eq!(user.get_attributes(user.resolve_path(b"f").await.unwrap()).await.unwrap().mode, 0o600);
-        let handle_path = reports.last().unwrap().handle_path.as_ref().unwrap();
-        assert_eq!(user.read_file(handle_path).await.unwrap(), b"saved"[..]);
-    });
-}
-
 #[test]
 fn old_content_is_not_revealed_to_the_owner_of_its_replacement() {
     run_test(6, async |fixture| {
@@ -557,13 +469,14 @@ fn restricted_content_takes_all_links_and_leaves_open_handles_their_inode() {
             let mut expected = BTreeMap::from(["f", "d/g", "d/h"].map(|path| (path.to_owned(), content.clone())));
             if let Some(handle) = handle {
                 assert_eq!(handle.get_attributes().await.unwrap().size, 0);
+                assert_eq!(read_tree(&reader).await, expected);
                 handle.append(b"later").await.unwrap();
                 handle.close().await.unwrap();
                 expected.insert(String::from_utf8_lossy(handle_path.as_ref().unwrap()).into(), "later".into());
             }
             assert_eq!(read_tree(&reader).await, expected);
             let restored = reader.lookup(Inode::ROOT, b"f").await.unwrap();
-            assert_eq!((restored.mode, restored.link_count, handle_path.is_some()), (0o600, 3, is_open));
+            assert_eq!((restored.mode, restored.link_count), (0o600, 3));
             assert_eq!(reader.get_xattr(restored.inode, b"user.a").await.unwrap(), "1");
         });
     }
@@ -628,17 +541,26 @@ fn a_squashed_client_gets_no_displaced_content_of_a_private_directory() {
         }
         fixture.cluster.wait_for_replication().await;
         let router = fixture.cluster.create_client_router(AUSTIN, false);
-        let mut parents = Vec::new();
+        let mut parents = BTreeSet::new();
         for shard in fixture.cluster.layout.list_shards() {
-            let filter = DisplacementFilter { names: vec!["f".into()], ..Default::default() };
-            let call = Call::ListDisplacements { shard, filter, cursor: Bytes::new() };
+            let query = HistoryQuery::Touches {
+                names: vec!["f".into()],
+                inodes: Vec::new(),
+                origins: Vec::new(),
+                cursor: Bytes::new(),
+            };
+            let call = Call::ReadHistory { shard, query };
             let request = Request::new(Credentials::new(1, 1, Vec::new()), None, call);
             let response =
                 router.call_with_retries(AUSTIN, shard, Service::Namespace, &request, TIMEOUT, TIMEOUT).await;
-            let Ok(Response::Reply(Reply::Displacements(page))) = response else { panic!("{response:?}") };
-            parents.extend(page.displacements.into_iter().map(|(_, each)| each.location.unwrap().parent));
+            let Ok(Response::Reply(Reply::History(page))) = response else { panic!("{response:?}") };
+            for record in page.records {
+                let HistoryRecord::Touch(_, touch) = record else { panic!("{record:?}") };
+                let location = touch.location.unwrap();
+                parents.extend((!touch.version.manifest.is_empty() || location.name == "f").then_some(location.parent));
+            }
         }
-        assert_eq!(parents, [writer.resolve_path(b"public").await.unwrap()]);
+        assert_eq!(Vec::from_iter(parents), [writer.resolve_path(b"public").await.unwrap()]);
     });
 }
 

@@ -9,6 +9,7 @@ pub(crate) mod directory_index;
 pub(crate) mod files;
 pub(crate) mod leases;
 mod purge_log;
+pub(crate) mod retirements;
 pub(crate) mod vacated_names;
 
 /// An operation that is concurrent with a file's last change arrives within one generation after it.

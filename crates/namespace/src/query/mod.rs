@@ -3,12 +3,13 @@
 mod ancestry;
 mod conflicts;
 mod directory_paths;
-mod fallbacks;
+mod earlier_states;
 mod file_locks;
 mod leased;
 mod listing;
 mod partitions;
 mod peer;
+mod pending_files;
 mod point;
 mod source_files;
 pub(crate) mod tokens;
@@ -50,8 +51,8 @@ impl NamespaceService {
             Call::ListConflicts { directory, cursor } => {
                 Box::pin(self.list_conflicts(user, *directory, cursor)).await.map(Reply::Conflicts)
             }
-            Call::ListDisplacements { filter, cursor, .. } => {
-                Ok(Reply::Displacements(Box::pin(self.list_displacements(shard, user, filter, cursor)).await?))
+            Call::ReadHistory { query, .. } => {
+                Box::pin(self.read_history(shard, user, query)).await.map(Reply::History)
             }
             Call::ReadFiles { inodes } => {
                 Ok(Reply::SourceFiles(Box::pin(self.read_source_files(shard, user, inodes)).await?))

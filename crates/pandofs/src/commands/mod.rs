@@ -6,6 +6,7 @@ mod bench;
 mod bench_costs;
 mod bench_report;
 mod certificate;
+mod clone;
 mod conflicts;
 mod dev;
 mod documentation;
@@ -36,6 +37,7 @@ pub enum Command {
     Server(server::ServerCommand),
     Mount(mount::MountCommand),
     Sync(sync::SyncCommand),
+    Clone(clone::CloneCommand),
     Status(status::StatusCommand),
     Monitor(monitor::MonitorCommand),
     #[command(subcommand)]
@@ -65,6 +67,7 @@ impl Command {
             Self::Server(command) => command.run(),
             Self::Mount(command) => command.run(),
             Self::Sync(command) => command.run(),
+            Self::Clone(command) => command.run(),
             Self::Status(command) => command.run(),
             Self::Monitor(command) => command.run(),
             Self::Conflicts(command) => command.run(),

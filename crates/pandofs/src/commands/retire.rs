@@ -46,7 +46,7 @@ impl RetireCommand {
             print_line(&line).unwrap_or_else(|error| tracing::warn!(%error, "{line}"));
             log_recovery();
         };
-        let directories = run_with_router(&cluster, Identity::Administrator, async |router| {
+        let lost_and_found = run_with_router(&cluster, Identity::Administrator, async |router| {
             let active_sites = list_active_sites(&router, SITE_QUERY_TIMEOUT).await;
             ensure!(active_sites.iter().any(|site| !sites.contains(site)), "at least one site must remain");
             tracing::info!(target: "progress", "waiting for the remaining sites to agree on the last writes");
@@ -60,8 +60,14 @@ impl RetireCommand {
                 });
             result.context("the sites are retired, but the recovery of files is unfinished; run the command again")
         })??;
-        for name in directories {
-            print_line(format!("/{name}: holds files that were deleted or overwritten after a lost write"))?;
+        for (path, size) in lost_and_found.unsaved_versions {
+            let (path, size) = (escape_path(&path), HumanBytes(size));
+            print_line(format!(
+                "/{path}: a deleted or overwritten version of {size} is not saved, because a site lacks space"
+            ))?;
+        }
+        for name in lost_and_found.directory_names {
+            print_line(format!("/{name}: holds versions that were deleted or overwritten shortly before the loss"))?;
         }
         print_line(format!("Retired {}. Files that lost data: {}.", self.sites.join(", "), paths.borrow().len()))
     }
@@ -73,7 +79,8 @@ fn format_lost_file(LostFile { path, lost_size, fallback, alternative_paths, han
         None => "now empty".into(),
     };
     let alternatives = alternative_paths.iter().map(|path| format!("; another version is in /{}", escape_path(path)));
-    let handles = handle_path.iter().map(|path| format!("; open descriptors continue in /{}", escape_path(path)));
+    let handles =
+        handle_path.iter().map(|path| format!("; a save through an open descriptor creates /{}", escape_path(path)));
     format!(
         "/{}: lost a version of {}; {outcome}{}",
         escape_path(path),

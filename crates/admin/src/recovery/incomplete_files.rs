@@ -10,13 +10,15 @@ use futures_util::{StreamExt, TryStreamExt, stream};
 use pandofs_chunks::Manifest;
 use pandofs_client::{AccessMask, Error, FileKind, FileTime, Inode, PathComponent, expect_reply};
 use pandofs_progress::get_site_names;
-use pandofs_protocol::{Call, Location, NameHash, PendingFile, VersionId};
+use pandofs_protocol::{Attributes, Call, Location, NameHash, PendingFile, VersionId};
 use pandofs_transport::{ShardId, SiteId};
 
+use super::FILE_CONCURRENCY;
+use super::loader::load_history;
+use super::planner::{PathIndex, plan_fallback};
 use crate::AdminClient;
-use crate::displacements::ignore_inaccessible;
+use crate::admin_client::ignore_inaccessible;
 
-const FILE_CONCURRENCY: usize = 32;
 const SITE_NAMES_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// A file whose data is missing, in whole or in part.
@@ -32,8 +34,7 @@ pub struct IncompleteFile {
     pub(crate) name: Bytes,
     /// The hard links besides `name`.
     pub(crate) other_links: Vec<Location>,
-    /// It has links that `other_links` lacks, which can be in private directories.
-    pub(crate) has_unknown_links: bool,
+    pub(crate) attributes: Attributes,
     /// The files of which it is or was a conflict copy.
     sources: BTreeSet<Inode>,
 }
@@ -51,7 +52,7 @@ impl IncompleteFile {
     }
 
     pub(crate) fn list_own_inodes(&self) -> impl Iterator<Item = Inode> {
-        self.sources.iter().copied().chain([self.inode])
+        self.sources.iter().copied().filter(|&source| source != self.inode).chain([self.inode])
     }
 }
 
@@ -180,9 +181,14 @@ impl AdminClient {
 
     /// What the path of `file` has last held in full at this site. It stays readable while `file` is incomplete.
     pub async fn find_last_complete_version(&self, file: &IncompleteFile) -> Result<Option<EarlierVersion>, Error> {
-        let history = self.load_history(slice::from_ref(file), slice::from_ref(self)).await?;
-        let content = self.find_fallback(file, &history, &[self.get_site()]).await?.content;
-        Ok(content.map(|content| EarlierVersion { manifest: content.manifest, mtime: content.version.mtime }))
+        let history = load_history(slice::from_ref(self), file.list_own_inodes(), &[]).await?;
+        let index = PathIndex::new(&history);
+        let fallback =
+            self.run_planner(&[self.get_site()], |facts| plan_fallback(&history, &index, file, facts)).await?;
+        let mut versions = fallback.content.into_iter().chain(fallback.alternatives);
+        let readable = versions
+            .find(|each| self.get_credentials().has_access(each.ownership, FileKind::Regular, AccessMask::READ));
+        Ok(readable.map(|version| EarlierVersion { manifest: version.manifest, mtime: version.mtime }))
     }
 
     /// Reads `length` bytes at `offset`, or fewer at the end of `version`.
@@ -218,12 +224,7 @@ impl AdminClient {
         }
         let check_file = async |(inode, (ancestors, sources, other_links))| {
             let file = ignore_inaccessible(self.check_file(inode, ancestors, holders).await)?.flatten();
-            Ok(file.map(|file| IncompleteFile {
-                sources,
-                other_links,
-                has_unknown_links: file.has_unknown_links && !self.get_credentials().is_root(),
-                ..file
-            }))
+            Ok(file.map(|file| IncompleteFile { sources, other_links, ..file }))
         };
         let files = stream::iter(candidates).map(check_file).buffered(FILE_CONCURRENCY);
         files.try_filter_map(async |file| Ok(file)).try_collect().await
@@ -272,7 +273,7 @@ impl AdminClient {
             ancestors,
             name: location.name,
             other_links: Vec::new(),
-            has_unknown_links: file.attributes.link_count > 1,
+            attributes: file.attributes,
             sources: BTreeSet::new(),
         }))
     }

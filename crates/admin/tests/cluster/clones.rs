@@ -1,0 +1,147 @@
+//! Copies that share the data of their source.
+
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+use futures_util::future::join_all;
+use pandofs_admin::{AdminClient, CloneReport};
+use pandofs_client::{AttributeChanges, Client, Credentials, FileKind, Inode, NamespaceError, XattrMode};
+use pandofs_fsck::check_cluster;
+use pandofs_protocol::{Call, Reply};
+
+use crate::fixture::{AUSTIN, MUNICH, get_received_bytes, list_names, run_test};
+
+const MIB: usize = 1 << 20;
+
+async fn clone_path(client: &Client, source: &str, target: &str) -> CloneReport {
+    AdminClient::new(client).clone_path(Inode::ROOT, source.as_bytes(), target.as_bytes()).await.unwrap()
+}
+
+/// All that `cp -a` preserves, by the path relative to `top`.
+pub async fn describe_tree(client: &Client, top: &str) -> BTreeMap<String, String> {
+    let (mut descriptions, mut paths) = (BTreeMap::new(), vec![String::new()]);
+    while let Some(path) = paths.pop() {
+        let full_path = format!("{top}{path}");
+        let inode = client.resolve_path(full_path.as_bytes()).await.unwrap();
+        let file = client.get_attributes(inode).await.unwrap();
+        let content = match file.kind {
+            FileKind::Regular => client.read_file(full_path.as_bytes()).await.unwrap(),
+            FileKind::Symlink => client.read_symlink(inode).await.unwrap(),
+            _ => Bytes::new(),
+        };
+        if file.kind == FileKind::Directory {
+            paths.extend(list_names(client, inode).await.iter().map(|name| format!("{path}/{name}")));
+        }
+        let mut xattrs = Vec::new();
+        for name in client.list_xattrs(inode).await.unwrap() {
+            xattrs.push((client.get_xattr(inode, &name).await.unwrap(), name));
+        }
+        let description = (file.kind, file.get_ownership(), file.link_count, file.device, file.mtime, xattrs, content);
+        descriptions.insert(path, format!("{description:?}"));
+    }
+    descriptions
+}
+
+#[test]
+fn a_clone_equals_its_source_at_all_sites() {
+    run_test(1, async |fixture| {
+        let client = fixture.create_client(AUSTIN);
+        let (top, sub) = (
+            client.create_directories(b"a", 0o750).await.unwrap(),
+            client.create_directories(b"a/d/e", 0o555).await.unwrap(),
+        );
+        // The last two are in one name group.
+        let names = (0..600).map(|index| format!("f{index}")).chain(["g".into(), "g.conflict-austin-1k".into()]);
+        join_all(
+            names.map(async |name| client.create_file(sub, name.as_bytes(), 0o640, name.as_bytes()).await.unwrap()),
+        )
+        .await;
+        let file = client.create_file(top, b"tool", 0o755, &fixture.generate_bytes(100_000)).await.unwrap().inode;
+        client.create_link(file, top, b"link").await.unwrap();
+        client.create_link(file, sub, b"link").await.unwrap();
+        client.create_symlink(top, b"symlink", b"d/e").await.unwrap();
+        client.create_special_file(top, b"device", FileKind::CharacterDevice, 0o600, 259).await.unwrap();
+        for inode in [file, sub] {
+            let changes = AttributeChanges { uid: Some(7), gid: Some(8), mode: Some(0o2555), ..Default::default() };
+            client.set_attributes(inode, changes).await.unwrap();
+            client.set_xattr(inode, b"user.a", "1".into(), XattrMode::Create).await.unwrap();
+        }
+
+        let report = clone_path(&client, "a", "b").await;
+        assert_eq!((report.file_count, report.directory_count, &report.failures[..]), (607, 3, &[][..]));
+        fixture.cluster.wait_for_replication().await;
+        let expected = describe_tree(&client, "a").await;
+        for site in [AUSTIN, MUNICH] {
+            assert!(describe_tree(&fixture.create_client(site), "b").await == expected, "{site:?}");
+        }
+        assert!(check_cluster(&fixture.cluster.administrator).await.is_clean());
+    });
+}
+
+#[test]
+fn a_clone_ships_no_data_and_outlives_its_source() {
+    run_test(2, async |fixture| {
+        let (client, content) = (fixture.create_client(AUSTIN), fixture.generate_bytes(4 * MIB));
+        client.write_file(b"a", &content).await.unwrap();
+        assert_eq!(fixture.measure_collected_mib(MUNICH).await, [4; 3]);
+        let received_bytes = get_received_bytes(&fixture).await;
+        assert_eq!(clone_path(&fixture.create_client(AUSTIN), "a", "b").await.byte_count, content.len() as u64);
+        client.write_file(b"a", b"changed").await.unwrap();
+        assert_eq!(fixture.measure_collected_mib(AUSTIN).await, [4; 3]);
+        assert_eq!(get_received_bytes(&fixture).await, received_bytes);
+        assert!(
+            fixture.read_converged_files("").await == [("a".into(), "changed".into()), ("b".into(), content.into())]
+        );
+    });
+}
+
+#[test]
+fn a_clone_gives_its_user_no_further_access() {
+    for is_root_trusted in [true, false] {
+        run_test(3, async |fixture| {
+            let root = fixture.create_client(AUSTIN);
+            let top = root.create_directories(b"a", 0o755).await.unwrap();
+            let mut hidden = Vec::new();
+            for (name, mode) in [("private", 0o700), ("unsearchable", 0o744)] {
+                let directory = root.create_directory(top, name.as_bytes(), mode).await.unwrap().inode;
+                hidden.push(root.create_file(directory, b"f", 0o644, b"secret").await.unwrap().inode);
+            }
+            root.create_file(top, b"secret", 0o600, b"secret").await.unwrap();
+            let tool = root.create_file(top, b"tool", 0o6755, b"code").await.unwrap().inode;
+            root.set_xattr(tool, b"security.capability", "1".into(), XattrMode::Create).await.unwrap();
+            root.create_special_file(top, b"device", FileKind::BlockDevice, 0o666, 259).await.unwrap();
+
+            let router = fixture.cluster.create_client_router(AUSTIN, is_root_trusted);
+            let user = Client::new(router, AUSTIN, Credentials::new(5, 6, Vec::new()));
+            let failures = clone_path(&user, "a", "b").await.failures;
+            assert_eq!(
+                Vec::from_iter(failures.into_iter().map(|each| each.path)),
+                ["device", "private", "secret", "unsearchable"]
+            );
+            let directory = root.resolve_path(b"b").await.unwrap();
+            assert_eq!(list_names(&root, directory).await, ["tool"]);
+            let copy = root.lookup(directory, b"tool").await.unwrap();
+            assert_eq!((copy.uid, copy.gid, copy.mode), (5, 6, 0o755));
+            assert!(root.list_xattrs(copy.inode).await.unwrap().is_empty());
+            assert_eq!(clone_path(&user, "a/tool", "a/copy").await.failures[0].message, "permission denied");
+            for inode in hidden.into_iter().filter(|_| !is_root_trusted) {
+                let reply = user.send_call(Call::ReadFiles { inodes: vec![inode] }).await;
+                assert_eq!(reply, Ok(Reply::SourceFiles(vec![Err(NamespaceError::AccessDenied)])));
+            }
+        });
+    }
+}
+
+#[test]
+fn a_clone_overwrites_nothing_and_ends_inside_its_source() {
+    run_test(4, async |fixture| {
+        let client = fixture.create_client(AUSTIN);
+        client.create_directories(b"a/d", 0o755).await.unwrap();
+        for name in ["f", "g"] {
+            client.write_file(name.as_bytes(), name.as_bytes()).await.unwrap();
+        }
+        assert_eq!(clone_path(&client, "f", "g").await.failures[0].message, "the name exists");
+        assert_eq!(client.read_file(b"g").await.unwrap(), "g");
+        assert_eq!(clone_path(&client, "a", "a/d/copy").await.failures[0].path, "d/copy");
+    });
+}

@@ -5,9 +5,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use pandofs_crdt::{
     AccessRegister, DirectoryRecord, DirectoryState, Entry as StoredEntry, FileKind, FileRecord, Inode, Location,
 };
-use pandofs_namespace::rows::{AccessRace, Header, LoggedMove, RowKey, TokenSecret};
+use pandofs_namespace::rows::{AccessRace, Header, LoggedMove, RowKey, TokenSecret, decode_displaced_row};
 use pandofs_protocol::limits::validate_name;
-use pandofs_protocol::{Displacement, ShardMap, Touch};
+use pandofs_protocol::{ShardMap, Touch};
 use pandofs_runtime::codec::{DecodeError, decode, encode};
 use pandofs_transport::{Layout, ShardId, SiteId};
 
@@ -131,7 +131,7 @@ impl SiteChecker {
                 self.overflow_rows.entry(inode).or_default().links.push((link_id, decode(value)?))
             }
             RowKey::Touched { .. } => drop(decode::<Vec<Touch>>(value)?),
-            RowKey::Displaced { .. } => drop(decode::<Vec<Displacement>>(value)?),
+            RowKey::Displaced { .. } => drop(decode_displaced_row(value)?),
             RowKey::Retained { .. } | RowKey::Incomplete { .. } | RowKey::SplitRequest(_) => {}
             RowKey::LoggedMove { slot } => {
                 self.move_logs.entry(shard).or_default().slots.insert(slot);

@@ -216,10 +216,7 @@ impl References for SiteReferences<'_> {
             return Ok(Some(batch));
         };
         for row in &rows {
-            let is_displaced =
-                matches!(crate::rows::RowKey::decode(&row.0), Some(crate::rows::RowKey::Displaced { .. }));
-            let kept =
-                evicted.as_ref().and_then(|evicted| evicted.list_kept_manifests(row).or(is_displaced.then(Vec::new)));
+            let kept = evicted.as_ref().and_then(|evicted| evicted.list_kept_manifests(row));
             let mut manifests = kept.unwrap_or_else(|| list_row_manifests(&row.0, &row.1));
             for version in
                 scan.list_live_versions(row).into_iter().filter(|version| version.is_covered_by(&unmerged.complete))

@@ -5,7 +5,7 @@ use pandofs_store::Attachment;
 use crate::rows::{RowKey, list_row_manifests};
 use crate::stream::attach_manifest;
 
-/// File locks are outside the copied key range. `Displaced` rows are copied, because the new site lacks at least the data
+/// File locks are outside the copied key range. `Touched` rows are copied, because the new site lacks at least the data
 /// that its source lacks, and needs the same versions to fall back to.
 pub(crate) fn is_site_local(key: &[u8]) -> bool {
     matches!(

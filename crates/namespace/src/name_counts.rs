@@ -50,7 +50,7 @@ pub(crate) async fn complete_counts(state: Rc<NodeState>, store: Rc<Store>, shar
     }
 }
 
-fn needs_recount(table: &Table) -> bool {
+pub(crate) fn needs_recount(table: &Table) -> bool {
     decode_counts(table.get(&RowKey::Counts.encode())).needs_recount == Some(true)
 }
 

@@ -5,19 +5,27 @@
 //! deletes them, so they need no lock.
 
 use std::collections::BTreeMap;
+use std::rc::Rc;
+use std::time::Duration;
 
+use bytes::Bytes;
 use pandofs_chunks::Manifest;
-use pandofs_crdt::{Change, FileChange, FileKind, FileRecord, Location, Operation, Plan, Timestamp, Version};
+use pandofs_crdt::{Change, FileChange, FileKind, FileRecord, Inode, Location, Operation, Plan, Timestamp, Version};
 use pandofs_protocol::{ShardMap, Touch, TouchKind, TouchedVersion};
 use pandofs_runtime::codec::encode;
-use pandofs_store::{JobStep, Row, SiteSnapshot, SnapshotError, Store, Transaction, Write};
+use pandofs_runtime::probe;
+use pandofs_storage::{ScanLimit, Table};
+use pandofs_store::{JobStep, SiteSnapshot, SnapshotError, Store, Transaction, Write, WriteBatch};
 use pandofs_transport::{Layout, ShardId, SiteId};
 
-use crate::rows::{RowKey, decode_stored, ranges};
+use crate::application::NodeState;
+use crate::rows::{RowKey, decode_displaced_row, decode_stored, ranges};
 
 const ROW_BYTES: usize = 32 << 10;
 /// An estimate for a touch without its name and manifest.
 const FIXED_BYTES: usize = 64;
+const RELEASE_INTERVAL: Duration = Duration::from_secs(1);
+const RELEASE_LIMIT: ScanLimit = ScanLimit { row_count: 512, byte_count: 1 << 20 };
 
 /// The touches of one merge on one shard, by the origin of their operations.
 #[derive(Default)]
@@ -59,17 +67,7 @@ impl TouchLog {
 
     pub fn write_rows(self, step: &mut JobStep) {
         for (origin, touches) in self.0 {
-            let mut rest = &touches[..];
-            while !rest.is_empty() {
-                let mut byte_count = 0;
-                let fits_row = |touch: &&Touch| {
-                    let has_space = byte_count < ROW_BYTES;
-                    byte_count += FIXED_BYTES + touch.version.manifest.len();
-                    byte_count += touch.location.as_ref().map_or(0, |location| location.name.len());
-                    has_space
-                };
-                let row;
-                (row, rest) = rest.split_at(rest.iter().take_while(fits_row).count());
+            for row in split_into_rows(&touches) {
                 step.write(create_row(origin, step.generate_timestamp(), row));
             }
         }
@@ -104,6 +102,52 @@ pub(crate) fn record_local_replacement(
     }
 }
 
+/// The last ownership of a file that is being purged, unless it has never changed. A tombstone has no history, but a merge can
+/// still restrict its access.
+pub(crate) fn describe_purge(inode: Inode, record: &FileRecord) -> Option<Touch> {
+    let mut assignments = record.attributes.ownership.list_current_assignments();
+    let has_changed = record.kind == FileKind::Regular && assignments.any(|(timestamp, ..)| timestamp.is_some());
+    let head = record.get_head_version().filter(|_| has_changed)?;
+    let version = TouchedVersion { manifest: Bytes::new(), ..describe_version(record, head) };
+    let location = record.find_last_unlink().map(|unlink| unlink.link.location.clone());
+    Some(Touch { inode, time: record.changed_at, kind: TouchKind::Purged, location, version })
+}
+
+/// The rows have the local origin, so they are released no earlier than any older touch.
+pub(crate) fn record_purges(store: &Store, touches: &[Touch], writes: &mut WriteBatch) {
+    for row in split_into_rows(touches) {
+        writes.push(create_row(store.site, store.router.clock.generate_timestamp(), row));
+    }
+}
+
+/// Runs while this node leads `shard`.
+pub(crate) async fn release_touches(state: Rc<NodeState>, store: Rc<Store>, shard: ShardId) {
+    let table = state.get_table(shard);
+    loop {
+        store.router.runtime.sleep(RELEASE_INTERVAL).await;
+        while let writes = list_releases(&store, shard, &table)
+            && !writes.is_empty()
+            && let Ok(transaction) = store.transactions.begin_shard_transaction(shard).await
+            && transaction.commit(writes).await.is_ok()
+        {
+            probe!("namespace.touches_released");
+        }
+    }
+}
+
+fn list_releases(store: &Store, shard: ShardId, table: &Table) -> WriteBatch {
+    let (releasable, mut writes) = (store.attachments.get_releasable(shard), WriteBatch::default());
+    for (origin, through) in releasable.iterate() {
+        // No recovery point has the versions in the `Displaced` rows of an earlier format, so they wait for all origins.
+        let displaced = ranges::get_displaced_range(Some((origin, through.min(releasable.get(store.site)))));
+        let ranges = [displaced, ranges::get_touched_range(Some((origin, through)))];
+        for (key, _) in ranges.iter().flat_map(|range| table.scan(range, RELEASE_LIMIT)) {
+            writes.push(Write::Delete { key });
+        }
+    }
+    writes
+}
+
 /// A version with chunks that the `Touched` rows of one origin have.
 pub(crate) struct RetainedVersion {
     pub manifest: Manifest,
@@ -118,19 +162,23 @@ pub(crate) async fn load_retained_versions(
 ) -> Result<BTreeMap<Timestamp, RetainedVersion>, SnapshotError> {
     let mut versions = BTreeMap::new();
     for shard in layout.list_shards() {
-        let mut range = ranges::get_touched_range(Some((origin, u64::MAX)));
-        while let rows = snapshot.scan_page(shard, range.clone()).await?
-            && let Some((last_key, _)) = rows.last()
-        {
-            range = range.start_after(last_key);
-            for Touch { time, kind, version, .. } in rows.iter().filter_map(decode_touches).flatten() {
-                let Some(manifest) = Manifest::decode(version.manifest).ok().filter(Manifest::has_chunks) else {
-                    continue;
-                };
-                let retained =
-                    versions.entry(version.timestamp).or_insert(RetainedVersion { manifest, ended_at: None });
-                if !matches!(kind, TouchKind::Written | TouchKind::Renamed) {
-                    retained.ended_at = retained.ended_at.max(Some(time));
+        for get_range in [ranges::get_displaced_range, ranges::get_touched_range] {
+            let mut range = get_range(Some((origin, u64::MAX)));
+            while let rows = snapshot.scan_page(shard, range.clone()).await?
+                && let Some((last_key, _)) = rows.last()
+            {
+                range = range.start_after(last_key);
+                for Touch { time, kind, version, .. } in
+                    rows.iter().filter_map(|(key, value)| Some(decode_touches(key, value)?.1)).flatten()
+                {
+                    let Some(manifest) = Manifest::decode(version.manifest).ok().filter(Manifest::has_chunks) else {
+                        continue;
+                    };
+                    let retained =
+                        versions.entry(version.timestamp).or_insert(RetainedVersion { manifest, ended_at: None });
+                    if !matches!(kind, TouchKind::Written | TouchKind::Renamed) {
+                        retained.ended_at = retained.ended_at.max(Some(time));
+                    }
                 }
             }
         }
@@ -138,9 +186,15 @@ pub(crate) async fn load_retained_versions(
     Ok(versions)
 }
 
-/// `None` unless the row is a `Touched` row.
-pub(crate) fn decode_touches((key, value): &Row) -> Option<Vec<Touch>> {
-    matches!(RowKey::decode(key), Some(RowKey::Touched { .. })).then(|| decode_stored(value))
+/// The origin and the touches of a row, or `None` if it is of another kind.
+pub(crate) fn decode_touches(key: &[u8], value: &[u8]) -> Option<(SiteId, Vec<Touch>)> {
+    match RowKey::decode(key)? {
+        RowKey::Touched { origin, .. } => Some((origin, decode_stored(value))),
+        RowKey::Displaced { origin, .. } => {
+            Some((origin, decode_displaced_row(value).expect("a stored `Displaced` row is valid")))
+        }
+        _ => None,
+    }
 }
 
 fn find_removed_name<'a>(record: &'a FileRecord, operation: &'a Operation) -> Option<(TouchKind, &'a Location)> {
@@ -174,24 +228,41 @@ fn create_touch(
         time: operation.stamp.timestamp.time,
         kind,
         location: removed_name.or_else(|| Some(&record.find_first_link()?.location)).cloned(),
-        version: TouchedVersion {
-            timestamp: version.timestamp,
-            manifest: version.content.data.clone(),
-            mtime: version.mtime.value,
-            ownership: record.attributes.ownership.get_value(),
-        },
+        version: describe_version(record, version),
     }
 }
 
+pub(crate) fn describe_version(record: &FileRecord, version: &Version) -> TouchedVersion {
+    TouchedVersion {
+        timestamp: version.timestamp,
+        manifest: version.content.data.clone(),
+        mtime: version.mtime.value,
+        ownership: record.attributes.ownership.get_value(),
+    }
+}
+
+fn split_into_rows(mut touches: &[Touch]) -> impl Iterator<Item = &[Touch]> {
+    std::iter::from_fn(move || {
+        let mut byte_count = 0;
+        let fits_row = |touch: &&Touch| {
+            let has_space = byte_count < ROW_BYTES;
+            byte_count += FIXED_BYTES + touch.version.manifest.len();
+            byte_count += touch.location.as_ref().map_or(0, |location| location.name.len());
+            has_space
+        };
+        touches.split_off(..touches.iter().take_while(fits_row).count()).filter(|row| !row.is_empty())
+    })
+}
+
 /// `serial` must be unique on the shard, among the rows of `origin` with the same time.
-fn create_row(origin: SiteId, serial: u64, touches: &[Touch]) -> Write {
+pub(crate) fn create_row(origin: SiteId, serial: u64, touches: &[Touch]) -> Write {
     let time = touches.iter().map(|touch| touch.time).max().unwrap_or(0);
     Write::Insert { key: RowKey::Touched { origin, time, serial }.encode(), value: encode(touches) }
 }
 
 #[cfg(test)]
 mod tests {
-    use pandofs_crdt::{FileTime, Inode, Ownership};
+    use pandofs_crdt::{FileTime, Ownership};
 
     use super::*;
 

@@ -5,7 +5,7 @@ use pandofs_crdt::{Location, Ownership};
 use pandofs_types::SiteId;
 use serde::{Deserialize, Serialize};
 
-use crate::{FileTime, Inode, Touch, TouchedVersion, VersionId};
+use crate::{Inode, Touch, TouchedVersion, VersionId};
 
 /// A file to which another site has given a version that this site may not hold yet.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -23,27 +23,6 @@ pub struct PendingFilePage {
     pub files: Vec<PendingFile>,
     /// `None` after the last page.
     pub next_cursor: Option<u64>,
-}
-
-/// An operation has overwritten a version of `inode`, or has taken a name from it. This is a stored format.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Displacement {
-    pub inode: Inode,
-    /// The timestamp of the operation's transaction.
-    pub time: u64,
-    /// The name that was removed or changed.
-    pub location: Option<Location>,
-    /// The content before the operation. `None` for a directory.
-    pub version: Option<DisplacedVersion>,
-}
-
-/// The site need not hold its data.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct DisplacedVersion {
-    pub timestamp: VersionId,
-    pub manifest: Bytes,
-    pub mtime: FileTime,
-    pub ownership: Ownership,
 }
 
 /// The end of a state that is still current.

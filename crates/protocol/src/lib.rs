@@ -43,8 +43,8 @@ pub use delegation::{
 pub use directory_times::DirectoryTimes;
 pub use error::Error;
 pub use fallback::{
-    DisplacedVersion, Displacement, FileState, HistoryPage, HistoryQuery, HistoryRecord, MAX_HISTORY_QUERY_LENGTH,
-    PRESENT, PendingFile, PendingFilePage,
+    FileState, HistoryPage, HistoryQuery, HistoryRecord, MAX_HISTORY_QUERY_LENGTH, PRESENT, PendingFile,
+    PendingFilePage,
 };
 pub use file_lock::{
     DELEGATION_TIME, FileLock, LockHolder, LockOutcome, LockOwner, LockRange, LockRegistration, LockWait, SetLocks,

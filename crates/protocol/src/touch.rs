@@ -29,6 +29,8 @@ pub enum TouchKind {
     Renamed,
     /// A call at this site has renamed an incomplete file of the origin over it. `time` is that of the incomplete version.
     RenamedOverLocally,
+    /// This site has purged the deleted file. `version` has its last ownership, and no content.
+    Purged,
 }
 
 /// The site need not hold its data.

@@ -60,7 +60,7 @@ fn a_clone_equals_its_source_at_all_sites() {
         client.create_link(file, top, b"link").await.unwrap();
         client.create_link(file, sub, b"link").await.unwrap();
         client.create_symlink(top, b"symlink", b"d/e").await.unwrap();
-        client.create_special_file(top, b"device", FileKind::CharacterDevice, 0o600, 259).await.unwrap();
+        client.create_special_file(top, b"device", 0o600, FileKind::CharacterDevice, 259).await.unwrap();
         for inode in [file, sub] {
             let changes = AttributeChanges { uid: Some(7), gid: Some(8), mode: Some(0o2555), ..Default::default() };
             client.set_attributes(inode, changes).await.unwrap();
@@ -109,7 +109,7 @@ fn a_clone_gives_its_user_no_further_access() {
             root.create_file(top, b"secret", 0o600, b"secret").await.unwrap();
             let tool = root.create_file(top, b"tool", 0o6755, b"code").await.unwrap().inode;
             root.set_xattr(tool, b"security.capability", "1".into(), XattrMode::Create).await.unwrap();
-            root.create_special_file(top, b"device", FileKind::BlockDevice, 0o666, 259).await.unwrap();
+            root.create_special_file(top, b"device", 0o666, FileKind::BlockDevice, 259).await.unwrap();
 
             let router = fixture.cluster.create_client_router(AUSTIN, is_root_trusted);
             let user = Client::new(router, AUSTIN, Credentials::new(5, 6, Vec::new()));

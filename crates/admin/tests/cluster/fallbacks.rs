@@ -261,7 +261,7 @@ fn a_new_file_gets_no_content_of_an_earlier_one_with_its_temporary_name() {
 }
 
 #[test]
-fn what_was_displaced_after_a_lost_write_is_saved_if_no_file_falls_back_to_it() {
+fn a_version_that_ended_in_the_window_is_saved_if_no_file_falls_back_to_it() {
     let saved = ("lost+found-munich/d/f", Some("d/f"));
     for (update, expected) in [
         ("write z; rm d/f", &[saved, ("z", None)][..]),
@@ -269,7 +269,8 @@ fn what_was_displaced_after_a_lost_write_is_saved_if_no_file_falls_back_to_it() 
         ("write z; truncate d/f", &[("d/f", None), saved, ("z", None)]),
         ("write y; rm d/f; write z; rm y", &[saved, ("z", None)]),
         ("write z; mv d/f d/g", &[("d/g", Some("d/f")), ("z", None)]),
-        ("rm d/f; write z", &[("z", None)]),
+        ("rm d/f; write z", &[saved, ("z", None)]),
+        ("rm d/f; sleep 70; write z", &[("z", None)]),
     ] {
         check_retirement("mkdir d; write d/f", update, "sleep 0", expected);
     }
@@ -565,14 +566,18 @@ fn a_squashed_client_gets_no_displaced_content_of_a_private_directory() {
 }
 
 #[test]
-fn content_from_another_directory_returns_only_to_its_owner() {
+fn content_from_a_private_directory_returns_only_to_its_owner() {
     run_test(10, async |fixture| {
         let [reader, writer] = [AUSTIN, MUNICH].map(|site| fixture.create_client(site));
         let cases = [
-            ("mv d old; mkdir d/sub; write d/sub/f", "d/sub/f", 0o600),
-            ("write d/sub/f; mv d/sub/f g", "g", 0o600),
+            ("chmod d 700; mv d old; mkdir d/sub; write d/sub/f", "d/sub/f", 0o600),
+            ("mv d old; mkdir d/sub; write d/sub/f", "d/sub/f", 0o644),
+            ("chmod d/sub 700; write d/sub/f; mv d/sub/f g", "g", 0o600),
+            ("chmod d/sub 700; write d/sub/f; mv d/sub/f g; chmod d/sub 755", "g", 0o600),
+            ("write d/sub/f; mv d/sub/f g", "g", 0o644),
             ("write d/sub/f; chmod d/sub/f 600; mv d/sub/f g; chmod g 644", "g", 0o600),
-            ("write d/sub/f; mv d/sub public", "public/f", 0o600),
+            ("chmod d 700; write d/sub/f; mv d/sub public", "public/f", 0o600),
+            ("write d/sub/f; mv d/sub public", "public/f", 0o644),
             ("write d/sub/f; mv d/sub/f d/sub/g; mv d e", "e/sub/g", 0o644),
             ("mv d/sub/f d/sub/g; write d/sub/f", "d/sub/f", 0o644),
             ("mv d/sub/f d/sub/g; write d/sub/f; rm d/sub/g", "d/sub/f", 0o644),

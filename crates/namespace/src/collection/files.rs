@@ -20,8 +20,8 @@ use super::purge_log::{PurgeLogRow, trim_purge_log};
 use crate::application::NodeState;
 use crate::file::{File, complete_record};
 use crate::locks::get_file_lock;
-use crate::retention::{describe_final_ownership, record_final_ownerships};
 use crate::rows::{RowKey, decode_stored, ranges};
+use crate::touches::{describe_purge, record_purges};
 use crate::writes::{FileSummary, FileTotals, delete_file};
 
 const PASS_INTERVAL: Duration = Duration::from_millis(400);
@@ -110,7 +110,7 @@ async fn purge_batch(
     let mut read = table.start_batch_read(files.len());
     files.iter().for_each(|&(inode, ..)| read.add_key(RowKey::Tombstone(inode).encode()));
     let (mut writes, mut totals, mut finished) = (WriteBatch::default(), FileTotals::default(), HashSet::default());
-    let (mut log_row, mut final_ownerships) = (PurgeLogRow::default(), Vec::new());
+    let (mut log_row, mut purges) = (PurgeLogRow::default(), Vec::new());
     for ((inode, changed_at, is_locked), value) in files.into_iter().zip(read.finish().await) {
         let Ok(record) = value.map(|value| complete_record(inode, &value, &mut table)).transpose();
         if record.as_ref().is_none_or(|record| record.changed_at == changed_at) {
@@ -127,7 +127,7 @@ async fn purge_batch(
             }
             probe!("namespace.file_purged");
             delete_file(inode, &FileSummary::new(&record), &mut totals, &mut |write| writes.push(write));
-            final_ownerships.extend(describe_final_ownership(inode, &record));
+            purges.extend(describe_purge(inode, &record));
             log_row.add_file(inode, record, store.site, table);
         }
         finished.insert((inode, changed_at));
@@ -144,7 +144,7 @@ async fn purge_batch(
         }
     }
     log_row.write_row(store, &mut writes);
-    record_final_ownerships(store, &final_ownerships, &mut writes);
+    record_purges(store, &purges, &mut writes);
     totals.write_rows(&mut |write| writes.push(write));
     transaction.commit(writes).await
 }

@@ -66,8 +66,8 @@ impl EvictedVersions {
     }
 
     /// `None` unless `row` holds touches.
-    pub fn list_kept_manifests(&self, row: &Row) -> Option<Vec<Manifest>> {
-        let versions = decode_touches(row)?.into_iter().map(|touch| touch.version);
+    pub fn list_kept_manifests(&self, (key, value): &Row) -> Option<Vec<Manifest>> {
+        let versions = decode_touches(key, value)?.1.into_iter().map(|touch| touch.version);
         let kept = versions.filter(|version| !self.0.contains(&version.timestamp));
         Some(kept.filter_map(|version| Manifest::decode(version.manifest).ok()).collect())
     }

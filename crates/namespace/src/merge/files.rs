@@ -24,7 +24,6 @@ use crate::application::NodeState;
 use crate::file::{RangeSource, RowSource, load_partial_record};
 use crate::locks::get_file_lock;
 use crate::overflow::Selection;
-use crate::retention::DisplacementLog;
 use crate::rows::RowKey;
 use crate::stream::peek_inode;
 use crate::touches::TouchLog;
@@ -68,7 +67,6 @@ pub(super) async fn apply_plans(
         output.totals.write_rows(&mut |write| output.writes.push(write));
         writes.append(output.writes);
         inherited_access.extend(output.inherited_access);
-        output.displacements.write_rows(step);
         output.touches.write_rows(step);
         step.send_all(messages);
         has_relocations |= output.relocations.send_relocations(state, step, &mut outbox).await?;
@@ -162,7 +160,6 @@ struct Output {
     totals: FileTotals,
     changed_copies: Vec<Inode>,
     discarded_moves: Vec<DiscardedMove>,
-    displacements: DisplacementLog,
     touches: TouchLog,
     inherited_access: Vec<(Inode, AccessRegister)>,
     relocations: FileRelocations,
@@ -172,8 +169,7 @@ struct Output {
 
 impl Output {
     fn new(timestamp: u64, xattr_horizon: u64, contexts: OperationContexts) -> Self {
-        let (writes, changed_copies, discarded_moves, displacements, inherited_access, claim_changes) =
-            Default::default();
+        let (writes, changed_copies, discarded_moves, inherited_access, claim_changes) = Default::default();
         let totals = FileTotals::new(timestamp);
         Self {
             xattr_horizon,
@@ -181,7 +177,6 @@ impl Output {
             totals,
             changed_copies,
             discarded_moves,
-            displacements,
             touches: TouchLog::default(),
             inherited_access,
             relocations: FileRelocations::new(contexts),
@@ -221,7 +216,6 @@ impl Output {
         let (mut record, mut has_move) = (stored.unwrap_or_default(), false);
         for operation in operations {
             let Change::File(change) = &operation.change else { continue };
-            self.displacements.observe_file_change(&record, operation, change);
             self.touches.record_endings(&record, operation);
             self.inherited_access.extend(record.list_inherited_access(operation.stamp.timestamp, change));
             self.relocations.apply_operation(&mut record, operation);

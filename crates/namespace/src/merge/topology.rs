@@ -22,7 +22,6 @@ use super::move_log::append_moves;
 use crate::application::NodeState;
 use crate::collection::directories::Collection;
 use crate::locks::get_directory_lock;
-use crate::retention::DisplacementLog;
 use crate::rows::{Counts, HeaderDelta, decode_stored};
 use crate::writes::{write_counts, write_directory, write_union};
 
@@ -72,8 +71,6 @@ pub(super) struct Draft {
     /// Sorted by inode.
     updates: Vec<RecordUpdate>,
     effects: MergeEffects,
-    /// Until step 1.
-    displacements: DisplacementLog,
 }
 
 impl Draft {
@@ -143,16 +140,16 @@ pub(super) async fn apply_operations(state: &NodeState, step: &mut JobStep, plan
     let records = EncodedRecords::load(state, step, &inodes).await?;
     let apply = move || {
         let mut relocations = Vec::new();
-        let (updates, displacements) = apply_changes(&records, &operations, &contexts, &mut relocations, &mut outbox);
-        (Evaluation::new(updates), displacements, relocations, outbox)
+        let updates = apply_changes(&records, &operations, &contexts, &mut relocations, &mut outbox);
+        (Evaluation::new(updates), relocations, outbox)
     };
-    let (evaluation, displacements, relocations, mut outbox) = step.run_computation(apply).await?;
+    let (evaluation, relocations, mut outbox) = step.run_computation(apply).await?;
     let batch = evaluation.run(state, step).await?;
     let route = move || {
         let (updates, mut effects) = batch.collect_effects();
         effects.relocations.extend(relocations);
         replace_changes(&MergeEffects::default(), &effects, &mut outbox);
-        (Draft { updates, effects, displacements }, outbox.encode_messages())
+        (Draft { updates, effects }, outbox.encode_messages())
     };
     let (draft, messages) = step.run_computation(route).await?;
     step.send_all(messages);
@@ -167,12 +164,11 @@ fn apply_changes(
     contexts: &OperationContexts,
     relocations: &mut Vec<Relocation>,
     outbox: &mut Outbox,
-) -> (Vec<RecordUpdate>, DisplacementLog) {
-    let (mut changes, mut displacements) = (list_changes(operations).peekable(), DisplacementLog::default());
+) -> Vec<RecordUpdate> {
+    let mut changes = list_changes(operations).peekable();
     let mut updates = Vec::from_iter(records.decode_records());
     for update in &mut updates {
         while let Some((operation, change)) = changes.next_if(|(operation, _)| operation.inode == update.inode) {
-            displacements.observe_directory_change(&update.record, operation, change);
             let (inode, timestamp) = (update.inode, operation.stamp.timestamp);
             update.record.merge_change(inode, timestamp, change, contexts.get(&(inode, timestamp)), relocations);
             if change.can_remove_last_token() {
@@ -184,7 +180,7 @@ fn apply_changes(
             outbox.add_header_delta(update.inode, HeaderDelta::from_state(DirectoryState::Deleted));
         }
     }
-    (updates, displacements)
+    updates
 }
 
 /// Sends what turns the effects of `sent` into those of `actual`. Both are relative to the committed state.
@@ -227,7 +223,6 @@ pub(super) async fn write_records(
     step: &mut JobStep,
     mut draft: Draft,
 ) -> Result<Draft, JobAborted> {
-    mem::take(&mut draft.displacements).write_rows(step);
     let timestamp = step.generate_timestamp();
     for RecordUpdate { inode, record, .. } in &mut draft.updates {
         step.yield_if_due().await?;

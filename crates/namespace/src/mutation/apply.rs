@@ -11,7 +11,6 @@ use smallvec::SmallVec;
 use super::Mutation;
 use super::view::LockedHeader;
 use crate::locks::get_file_lock;
-use crate::retention::record_local_overwrites;
 use crate::rows::{Counts, HeaderDelta};
 use crate::stream::publish_operation;
 use crate::union::successors::write_successor;
@@ -41,7 +40,6 @@ impl Mutation<'_, '_> {
 
     pub(super) fn apply_commit_plan(&mut self, plan: &Plan, truncation: Truncation) -> Result<(), Interrupt> {
         let is_rewrite = matches!(truncation, Truncation::Applied(_));
-        record_local_overwrites(self.state, &self.service.store, plan, self.transaction);
         let mut deltas = HeaderDeltas::default();
         for update in &plan.files {
             self.apply_file_update(update)?;

@@ -50,10 +50,10 @@ use self::view::LockedHeader;
 use crate::application::NodeState;
 use crate::delegation::CommitQuery;
 use crate::permissions::User;
-use crate::retention::record_local_departures;
 use crate::rewrites::{PathHash, read_unlinked_row};
 use crate::rows::decode_stored;
 use crate::service::{Failure, NamespaceService, create_response};
+use crate::touches::record_local_replacement;
 use crate::xattrs::authorize_xattr_change;
 
 type CallResult<T> = Result<T, Failure<Interrupt>>;
@@ -372,7 +372,7 @@ impl Mutation<'_, '_> {
     fn execute_plan(&mut self, plan: &Plan) -> CallResult<()> {
         self.apply_plan(plan)?;
         self.record_kept_copies(plan)?;
-        record_local_departures(self.state, &self.service.store, self.shard, plan, self.transaction);
+        record_local_replacement(&self.service.store, self.state.shards, self.shard, plan, self.transaction);
         Ok(())
     }
 }

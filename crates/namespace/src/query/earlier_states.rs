@@ -9,7 +9,7 @@ use pandofs_crdt::{
 };
 use pandofs_protocol::{
     AccessMask, Error, FileState, HistoryPage, HistoryQuery, HistoryRecord, MAX_HISTORY_QUERY_LENGTH, PRESENT, Touch,
-    TouchedVersion, is_directory_inode,
+    is_directory_inode,
 };
 use pandofs_runtime::{HashMap, HashSet};
 use pandofs_storage::{KeyRange, Retention, ScanLimit, Table};
@@ -21,6 +21,7 @@ use super::peer::RowPage;
 use crate::permissions::User;
 use crate::rows::{Header, RowKey, decode_entry, decode_stored, ranges};
 use crate::service::NamespaceService;
+use crate::touches::{decode_touches, describe_version};
 
 /// A page ends with the inode or name at which it has read this much. Of a row other than a file's, only so many of the newest
 /// states count.
@@ -69,21 +70,24 @@ impl NamespaceService {
                 !locations.is_empty()
             }
             HistoryQuery::Touches { names, inodes, origins, cursor } => {
-                let mut range = ranges::get_touched_range(None);
+                let [displaced, touched] = [ranges::get_displaced_range(None), ranges::get_touched_range(None)];
+                let has_displaced =
+                    *cursor < touched.start && !table.scan(&displaced, ScanLimit::with_row_count(1)).is_empty();
+                let (mut range, next) = if has_displaced { (displaced, Some(touched)) } else { (touched, None) };
                 range.start = range.start.max(cursor.clone());
                 let RowPage { rows, rest } = self.scan_rows(shard, range).await?;
                 let (names, inodes) = (HashSet::from_iter(&*names), HashSet::from_iter(&*inodes));
                 for (key, value) in &rows {
-                    let Some(RowKey::Touched { origin, .. }) = RowKey::decode(key) else { continue };
+                    let Some((origin, touches)) = decode_touches(key, value) else { continue };
                     let is_selected = |touch: &Touch| {
                         user.is_root() && origins.contains(&origin)
                             || inodes.contains(&touch.inode)
                             || touch.location.as_ref().is_some_and(|location| names.contains(&location.name))
                     };
-                    let touches = decode_stored::<Vec<Touch>>(value).into_iter().filter(is_selected);
+                    let touches = touches.into_iter().filter(is_selected);
                     reader.records.extend(touches.map(|touch| HistoryRecord::Touch(origin, touch)));
                 }
-                rest.map(|rest| *cursor = rest.start).is_some()
+                rest.or(next).map(|rest| *cursor = rest.start).is_some()
             }
         };
         let mut records = reader.records;
@@ -168,19 +172,13 @@ impl StateReader<'_> {
     ) {
         let (register, is_regular) = (&record.attributes.ownership, record.kind == FileKind::Regular);
         let ownership = register.get_value();
-        let describe_version = |Version { timestamp, content, mtime, .. }| TouchedVersion {
-            timestamp,
-            manifest: content.data,
-            mtime: mtime.value,
-            ownership,
-        };
         self.records.extend(is_regular.then(|| {
             HistoryRecord::File(FileState {
                 inode,
                 until,
                 ownership,
                 links: links.into_iter().map(|link| (link.location, link.timestamp)).collect(),
-                versions: versions.into_iter().map(describe_version).collect(),
+                versions: versions.iter().map(|version| describe_version(record, version)).collect(),
                 detached_copies: register.get_detached_copies().to_vec(),
             })
         }));

@@ -449,6 +449,10 @@ pub(crate) mod ranges {
         KeyRange::new(vec![EXPIRY], RowKey::Expiry { changed_at: through.saturating_add(1), inode: Inode(0) }.encode())
     }
 
+    pub fn get_tombstone_range() -> KeyRange {
+        KeyRange::with_prefix([TOMBSTONE])
+    }
+
     pub fn get_retained_range() -> KeyRange {
         KeyRange::with_prefix([RETAINED])
     }

@@ -17,9 +17,9 @@
 //! | `Counts` | `08` | [`Counts`] | every shard |
 //! | `Version` | `09` inode timestamp | [`Version`] other than the head, which the record's row holds | the inode's home |
 //! | `Expiry` | `0A` timestamp, a distinguishing inode | the inodes whose `Tombstone` was written at that timestamp | their home |
-//! | `Displaced` | `28` origin, timestamp, serial | a list of [`Displacement`] | that of the displaced records |
-//! | `Touched` | `2A` origin, timestamp, serial | a list of [`Touch`] (see `touches`) | the home of their inodes |
-//! | `Retained`, `Incomplete` | `0B`, `0C` | only in data of version 1; a leader converts them to `Displaced` rows | the inode's home |
+//! | `Displaced` | `28` origin, timestamp, serial | only in data of versions 2 and 3 (see `format::fallbacks`) | that of their inodes |
+//! | `Touched` | `2A` origin, timestamp, serial | a list of [`Touch`](pandofs_protocol::Touch) (see `touches`) | the home of their inodes |
+//! | `Retained`, `Incomplete` | `0B`, `0C` | only in data of version 1; a leader converts them to `Touched` rows | the inode's home |
 //! | `SplitRequest` | `0D` directory that has grown too large | empty | the directory's home |
 //! | `LoggedMove` | `0E` slot | [`LoggedMove`] (see `merge::move_log`) | the moved record's |
 //! | `TokenSecret` | `1C` | [`TokenSecret`] | topology |
@@ -65,14 +65,16 @@ use pandofs_chunks::Manifest;
 use pandofs_crdt::{
     DirectoryState, DiscardedMove, Entry, FileKind, FileRecord, Location, NameGroup, StateChange, Timestamp, Version,
 };
-use pandofs_protocol::{Displacement, Touch};
 use pandofs_runtime::codec::{Extensions, decode, encode};
 use pandofs_runtime::probe;
 use pandofs_store::Row;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
+use crate::format::fallbacks::RetainedVersion;
+pub use crate::format::fallbacks::decode_displaced_row;
 pub use crate::rewrites::{DiscardedVersion, PathHash, Predecessor};
+use crate::touches::decode_touches;
 
 #[derive(Serialize, Deserialize)]
 pub struct LoggedMove {
@@ -186,14 +188,11 @@ pub fn list_row_manifests(key: &[u8], value: &[u8]) -> Vec<Manifest> {
             versions.into_iter().filter(|_| kind == FileKind::Regular).map(|version| version.content.data).collect()
         }
         Some(RowKey::Version { .. }) => vec![decode_stored::<Version>(value).content.data],
-        Some(RowKey::Displaced { .. }) => {
-            let displacements: Vec<Displacement> = decode_stored(value);
-            displacements.into_iter().filter_map(|each| Some(each.version?.manifest)).collect()
+        Some(RowKey::Displaced { .. } | RowKey::Touched { .. }) => {
+            let touches = decode_touches(key, value).into_iter().flat_map(|(_, touches)| touches);
+            touches.map(|touch| touch.version.manifest).collect()
         }
-        Some(RowKey::Touched { .. }) => {
-            decode_stored::<Vec<Touch>>(value).into_iter().map(|touch| touch.version.manifest).collect()
-        }
-        Some(RowKey::Retained { .. }) => vec![decode_stored::<crate::retention::RetainedVersion>(value).manifest],
+        Some(RowKey::Retained { .. }) => vec![decode_stored::<RetainedVersion>(value).manifest],
         _ => Vec::new(),
     };
     encoded.into_iter().filter_map(|each| Manifest::decode(each).ok()).filter(Manifest::has_chunks).collect()

@@ -69,12 +69,6 @@ impl Shards {
         leader.is_ok_and(|leader| leader.streams.directive.borrow().retirements.get_final_cut(origin).is_some())
     }
 
-    /// Whether the site may lack the attachment that `origin` published at `timestamp`. True unless this node leads `shard`.
-    pub fn is_attachment_pending(&self, shard: ShardId, origin: SiteId, timestamp: u64) -> bool {
-        let complete = self.get_leader(shard).map(|leader| leader.streams.get_log(origin).attachments.complete.get());
-        origin != self.site && timestamp > complete.unwrap_or(0)
-    }
-
     /// A timestamp through which this site has merged `origin`. It is 0 unless this node leads `shard`.
     pub fn get_merged_timestamp(&self, shard: ShardId, origin: SiteId) -> u64 {
         self.get_leader(shard).map_or(0, |leader| leader.streams.directive.borrow().merged.get(origin))

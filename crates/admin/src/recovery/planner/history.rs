@@ -90,6 +90,9 @@ impl FileHistory {
     }
 
     fn add_touch(&mut self, origin: SiteId, Touch { inode, time, kind, location, version }: Touch) {
+        if kind == TouchKind::Purged {
+            return self.ownerships.push((PRESENT, version.ownership));
+        }
         let is_removal = matches!(kind, TouchKind::Unlinked | TouchKind::RenamedOver | TouchKind::Renamed);
         self.touched_names.extend(location.map(|location| (time, location, is_removal.then_some(origin))));
         self.ownerships.push((time, version.ownership));

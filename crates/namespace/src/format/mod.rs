@@ -1,0 +1,3 @@
+//! Reads the rows that only earlier versions of the data directory have.
+
+pub(crate) mod fallbacks;

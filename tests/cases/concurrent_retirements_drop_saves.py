@@ -1,8 +1,8 @@
 #!/usr/bin/env python3
 """munich replaces 150 private files by public ones, and is lost before their data has left. A user of austin has each one open.
 Two operators run `site retire` at once. Control: one run.
-Right outcome: as printed, "open descriptors continue in NAME.lost-INODE", so what the user then saves through them is in
-that file, and each restored file has one link."""
+Right outcome: as printed, "a save through an open descriptor creates NAME.lost-INODE", so what the user then saves
+is in that file, and each restored file has one link."""
 
 import os
 import subprocess
@@ -36,7 +36,7 @@ def check_saves(work_directory: Path) -> Result:
         output += process.communicate()[0]
         assert process.returncode == 0, output[-300:]
     lost_names = {name: f"{name}.lost-{inodes[name]}" for name in names}
-    lost_names = {name: lost_name for name, lost_name in lost_names.items() if f"continue in /{lost_name}" in output}
+    lost_names = {name: lost_name for name, lost_name in lost_names.items() if f"creates /{lost_name}" in output}
     for name in lost_names:
         os.ftruncate(descriptors[name], 0)
         os.write(descriptors[name], f"saved {name}".encode())

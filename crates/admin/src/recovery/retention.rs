@@ -4,15 +4,20 @@
 
 use std::rc::Rc;
 
+use pandofs_progress::{SITE_QUERY_TIMEOUT, get_recovery_window};
 use pandofs_protocol::PRESENT;
 use pandofs_store::{RetainedHistory, RetentionOwner, SiteHistory, SnapshotError};
 use pandofs_transport::{ShardRouter, SiteId};
 
+use super::RecoveryError;
+
+/// The first pin is the settled point.
 pub(super) async fn retain_window(
     router: &Rc<ShardRouter>,
     survivor: SiteId,
     lost_site: SiteId,
-) -> Result<(), SnapshotError> {
+) -> Result<(), RecoveryError> {
+    let settled = get_recovery_window(router, survivor, lost_site, SITE_QUERY_TIMEOUT).await?.settled.timestamp;
     let (history, owner) = (SiteHistory::new(router, survivor), RetentionOwner::Retirement(lost_site));
     let mut retentions = history.list_retentions().await?;
     retentions.retain(|(other, _)| [owner, RetentionOwner::Recovery(lost_site)].contains(other));
@@ -23,10 +28,11 @@ pub(super) async fn retain_window(
         window.ranges.extend(ranges);
         window.pins.extend(pins);
     }
+    window.pins.sort_by_key(|&pin| pin != settled);
     if window.ranges.iter().all(|range| *range.end() != PRESENT) {
         window.ranges.push(router.clock.get_highest_timestamp()..=PRESENT);
     }
-    history.set_retention(owner, window).await
+    Ok(history.set_retention(owner, window).await?)
 }
 
 pub(super) async fn close_window(

@@ -6,10 +6,12 @@ use std::pin::pin;
 use std::task::Poll;
 
 use pandofs_client::{AttributeChanges, Client, Credentials, Inode, NamespaceError, OpenOptions, XattrMode};
-use pandofs_protocol::{Call, NewContent, Restore};
+use pandofs_fsck::check_cluster;
+use pandofs_protocol::{Call, NewContent, Ownership, Restore};
+use pandofs_transport::SiteId;
 
 use crate::fallbacks::{generate_content, read_tree, retire_munich, retire_with_reports, run_script};
-use crate::fixture::{AUSTIN, Fixture, MUNICH, open_path, run_test};
+use crate::fixture::{AUSTIN, Fixture, MUNICH, open_path, run_test, run_test_with_sites};
 
 /// Munich replaces `f`, of mode 640, by a file of mode 644 whose data does not arrive. Returns a client at Austin.
 async fn lose_replacement(fixture: &Fixture) -> Client {
@@ -57,6 +59,42 @@ fn a_change_between_the_report_and_the_restoration_of_a_file_is_kept() {
                     "{script}"
                 );
             }
+        });
+    }
+}
+
+#[test]
+fn a_change_of_access_at_another_survivor_that_races_the_restoration_is_kept() {
+    const HAIFA: SiteId = SiteId(2);
+    // The script, the owner of the restored content, and the resulting owner, group and mode.
+    for (script, uid, expected_ownership) in [
+        ("sleep 0", 0, (0, 0, 0o640)),
+        ("chmod f 600", 0, (0, 0, 0o600)),
+        ("chmod f 666", 0, (0, 0, 0o640)),
+        ("chgrp f 77", 0, (0, 77, 0o640)),
+        ("chown f 77", 0, (77, 0, 0o640)),
+        ("chgrp f 77", 5, (5, 0, 0o640)),
+    ] {
+        run_test_with_sites(7, &["austin", "munich", "haifa"], Default::default(), async |fixture| {
+            let clients = [AUSTIN, MUNICH, HAIFA].map(|site| fixture.create_client(site));
+            run_script(&fixture, &clients[1], "", "write f; chmod f 755").await;
+            fixture.cluster.wait_for_replication().await;
+            fixture.cluster.simulation.partition_sites(&[&[AUSTIN], &[MUNICH], &[HAIFA]]);
+            run_script(&fixture, &clients[2], "", script).await;
+            let file = clients[0].lookup(Inode::ROOT, b"f").await.unwrap();
+            let new_ownership = Some(Ownership { uid, gid: 0, mode: 0o640 });
+            let restore = Restore { expected: file.into(), content: NewContent::EMPTY, new_ownership };
+            clients[0].send_call(Call::Restore(restore)).await.unwrap();
+            fixture.cluster.simulation.heal_network();
+            fixture.cluster.wait_for_replication().await;
+
+            for client in &clients {
+                let restored = client.lookup(Inode::ROOT, b"f").await.unwrap();
+                assert_eq!((restored.uid, restored.gid, restored.mode), expected_ownership, "{script}");
+                assert_eq!(read_tree(client).await.len(), 1, "{script}");
+                assert!(script != "sleep 0" || client.list_conflicts(Inode::ROOT).await.unwrap().is_empty());
+            }
+            assert!(check_cluster(&fixture.cluster.administrator).await.is_clean());
         });
     }
 }

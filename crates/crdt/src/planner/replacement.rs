@@ -4,7 +4,8 @@ use super::draft::{Draft, NO_PARENTS};
 use super::reader::{PlanResult, Reader};
 use super::{PlanError, View};
 use crate::{
-    Change, Content, Entry, FileChange, FileKind, FileRecord, Inode, LinkId, Ownership, RecordPart, Timestamp,
+    AssignmentKind, AttributeUpdate, Change, Content, Entry, FileChange, FileKind, FileRecord, Inode, LinkId,
+    Ownership, RecordPart, Timestamp,
 };
 
 #[derive(Clone, Debug)]
@@ -58,6 +59,29 @@ impl<V: View> Draft<'_, '_, V> {
         let (parents, content) = ([Some(location.parent), None], content.clone());
         let change = FileChange::Create { kind: FileKind::Regular, device_number: 0, ownership, location, content };
         self.emit_operation(new_inode, parents, Change::File(change))?;
-        entries.rev().try_for_each(|entry| self.link_file(new_inode, &entry.get_location()))
+        entries.rev().try_for_each(|entry| self.link_file(new_inode, &entry.get_location()))?;
+        self.forward_access_changes(inode, new_inode, ownership)
+    }
+
+    /// Makes a concurrent change of the access of `inode` race the assignment of `ownership` to `new_inode`, as it does for a detached
+    /// conflict copy. That is omitted for another owner, over whose content the owner of `inode` has no rights.
+    fn forward_access_changes(&mut self, inode: Inode, new_inode: Inode, ownership: Ownership) -> PlanResult<(), V> {
+        let previous = self.load_file(inode)?.attributes.ownership.clone();
+        if previous.get_value().uid != ownership.uid {
+            return Ok(());
+        }
+        let detachment = FileChange::DetachCopy { observed: Vec::new(), copy: new_inode };
+        self.emit_operation(inode, NO_PARENTS, Change::File(detachment))?;
+        if previous.is_assigned() {
+            let inheritance = FileChange::InheritAccess(previous.to_inherited_calls());
+            self.emit_operation(new_inode, NO_PARENTS, Change::File(inheritance))?;
+        }
+        let record = self.load_file(new_inode)?;
+        let version = record.get_head_version().ok_or(PlanError::Inconsistent(new_inode))?.timestamp;
+        let register = &record.attributes.ownership;
+        let observed = register.observe_assignments(AssignmentKind::FileCall, previous.get_value(), ownership);
+        let update =
+            AttributeUpdate { ownership: Some(ownership), observed_ownership: Some(observed), ..Default::default() };
+        self.emit_operation(new_inode, NO_PARENTS, Change::File(FileChange::SetAttributes { update, version }))
     }
 }

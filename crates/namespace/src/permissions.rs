@@ -17,6 +17,8 @@ const ALL_MODE_BITS: u32 = mode_bits::ALL as u32;
 pub(crate) struct User {
     credentials: Credentials,
     pub is_root_trusted: bool,
+    /// Whether the host has an administrator's certificate, as for a retirement.
+    pub is_administrator: bool,
     /// The mount or library client that has sent the request.
     pub holder: Option<HolderId>,
     is_squashed: bool,
@@ -32,7 +34,15 @@ impl User {
         if !is_root_trusted {
             credentials.squash_root();
         }
-        Self { credentials, is_root_trusted, is_squashed, handle_accesses: Vec::new(), holder: None, min_file_time: 0 }
+        Self {
+            credentials,
+            is_root_trusted,
+            is_administrator: role == Role::Administrator,
+            is_squashed,
+            handle_accesses: Vec::new(),
+            holder: None,
+            min_file_time: 0,
+        }
     }
 
     pub fn with_min_file_time(self, min_file_time: Option<u64>) -> Self {

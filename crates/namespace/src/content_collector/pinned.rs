@@ -38,7 +38,9 @@ impl<'a, R> PinnedReferences<'a, R> {
         while let rows @ [.., (last_key, _)] = &snapshot.scan_page(ShardId::TOPOLOGY, range.clone()).await?[..] {
             range = range.start_after(last_key);
             let owners = rows.iter().map(decode_retention_row);
-            let owners = owners.filter(|(owner, _)| !(has_full_disk && matches!(owner, RetentionOwner::Recovery(_))));
+            let owners = owners.filter(|(owner, _)| {
+                !(has_full_disk && matches!(owner, RetentionOwner::Recovery(_) | RetentionOwner::Retirement(_)))
+            });
             pins.extend(owners.flat_map(|(_, retained)| retained.pins).map(|pin| pin..=pin));
         }
         let rows = snapshot.scan_page(ShardId::TOPOLOGY, KeyRange::with_prefix(RETENTION_KEY)).await?;

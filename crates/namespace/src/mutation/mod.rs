@@ -210,7 +210,8 @@ impl Mutation<'_, '_> {
         // A release of locks must succeed, and readers need locks too.
         let is_return =
             matches!(call, Call::CommitFiles(commits) if commits.files.iter().all(|file| file.version.is_none()));
-        let is_exempt = is_deletion || is_return || matches!(call, Call::SetLocks(_));
+        // A retirement must succeed too, because nothing is purged before it.
+        let is_exempt = is_deletion || is_return || self.user.is_administrator || matches!(call, Call::SetLocks(_));
         if !is_exempt && self.service.store.shards.is_out_of_space(self.shard) {
             return Err(Error::MetadataDiskFull.into());
         }

@@ -1,6 +1,7 @@
 //! What the lag and `sync` promise.
 
 use std::collections::BTreeSet;
+use std::rc::Rc;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -11,7 +12,7 @@ use pandofs_protocol::is_directory_inode;
 use pandofs_runtime::probe;
 use pandofs_transport::SiteId;
 
-use super::jobs::{SaveMethod, WholeVersion};
+use super::jobs::{Lineage, SaveMethod, WholeVersion};
 use super::{ORIGIN, REWRITE_WINDOW, Run, TIMEOUT};
 use crate::random::Random;
 
@@ -66,10 +67,7 @@ impl Run {
     }
 
     async fn check_held_versions(&self, site: SiteId, is_selected: impl Fn(&WholeVersion) -> bool, occasion: &str) {
-        let router = &self.cluster.administrator;
-        let (runtime, network) = (router.runtime.clone(), router.network.clone());
-        let chunks = ChunkClient::new(runtime, network, router.layout.clone(), site, Default::default());
-        let lineages = self.lineages.borrow().clone();
+        let (chunks, lineages) = (self.create_chunk_client(site), self.lineages.borrow().clone());
         for lineage in lineages.iter().filter(|lineage| lineage.method != SaveMethod::PeerCleanup) {
             let index = lineage.versions.borrow().iter().rposition(&is_selected);
             let Some(index) = index.filter(|&index| lineage.checked.borrow_mut().insert((site, index))) else {
@@ -86,6 +84,12 @@ impl Run {
         }
     }
 
+    fn create_chunk_client(&self, site: SiteId) -> Rc<ChunkClient> {
+        let router = &self.cluster.administrator;
+        let (runtime, network) = (router.runtime.clone(), router.network.clone());
+        ChunkClient::new(runtime, network, router.layout.clone(), site, Default::default())
+    }
+
     async fn list_lags(&self) -> Option<Vec<Duration>> {
         let lags = get_site_progress(&self.cluster.administrator, ORIGIN, QUERY_TIMEOUT).await.lag?;
         (lags.len() == self.list_survivors().len()).then(|| lags.iter().map(|lag| lag.data_age).collect())
@@ -99,24 +103,58 @@ impl Run {
         probe!("simulator.recovery.lag_drained");
     }
 
+    /// The index of the last version of `lineage` that P2 protects, unless one of its exceptions applies.
+    fn find_protected_index(&self, lineage: &Lineage) -> Option<usize> {
+        let protected_time = match lineage.method {
+            SaveMethod::Scratch => return None,
+            _ if lineage.longest_rewrite.get() >= REWRITE_WINDOW => return None,
+            SaveMethod::NewName => self.settled_time.get(),
+            _ => self.settled_time.get().max(self.synced_time.get()),
+        };
+        lineage.versions.borrow().iter().rposition(|each| each.saved_at.is_some_and(|time| time <= protected_time))
+    }
+
+    fn describe_protection(&self, lineage: &Lineage, index: usize) -> String {
+        format!(
+            "version {index} of {} ({:?}) is protected by settled_time={:?} or synced_time={:?}",
+            lineage.directory,
+            lineage.method,
+            self.settled_time.get(),
+            self.synced_time.get()
+        )
+    }
+
+    /// Call before the retirement. Checks that the survivors hold the chunks of the last protected version of each lineage, or
+    /// those of a later one.
+    pub(super) async fn check_retained_versions(&self) {
+        let (survivors, lineages) = (self.list_survivors(), self.lineages.borrow().clone());
+        let chunks = self.create_chunk_client(survivors[0]);
+        for lineage in lineages {
+            let Some(index) = self.find_protected_index(&lineage) else { continue };
+            let stored = Vec::from_iter(lineage.versions.borrow()[index..].iter().map(|each| each.stored.clone()));
+            let mut is_held = false;
+            for (_, manifest) in stored.iter().flatten() {
+                is_held |= chunks.is_content_lost(manifest, &survivors).await != Ok(true);
+            }
+            // `check_successors` covers a version whose manifest is unknown.
+            let is_unknown = stored.iter().any(Option::is_none);
+            assert!(is_held || is_unknown, "{}, but no survivor holds it", self.describe_protection(&lineage, index));
+        }
+    }
+
     /// Checks that the last protected version of each lineage, or a later one, is in the tree or in `lost+found`.
     pub(super) async fn check_successors(&self) {
         let files = self.read_surviving_files().await;
-        for lineage in self.lineages.borrow().iter().filter(|lineage| lineage.method != SaveMethod::Scratch) {
-            let synced_time =
-                if lineage.method == SaveMethod::NewName { Duration::ZERO } else { self.synced_time.get() };
-            let (versions, protected_time) = (lineage.versions.borrow(), self.settled_time.get().max(synced_time));
-            let is_protected = |version: &WholeVersion| version.saved_at.is_some_and(|time| time <= protected_time);
-            let Some(index) = versions.iter().rposition(is_protected) else { continue };
+        for lineage in self.lineages.borrow().iter() {
+            let (Some(index), versions) = (self.find_protected_index(lineage), lineage.versions.borrow()) else {
+                continue;
+            };
             let found_index = versions.iter().rposition(|version| files.contains(&version.content));
             probe!("simulator.recovery.earlier_version_restored" if found_index.is_some_and(|each| each + 1 < versions.len()));
             assert!(
-                found_index >= Some(index) || lineage.longest_rewrite.get() >= REWRITE_WINDOW,
-                "version {index} of {} ({:?}) was protected, but the newest that has survived is {found_index:?}; \
-                 settled_time={:?}, synced_time={synced_time:?}",
-                lineage.directory,
-                lineage.method,
-                self.settled_time.get()
+                found_index >= Some(index),
+                "{}, but the newest after the retirement is {found_index:?}",
+                self.describe_protection(lineage, index)
             );
         }
     }

@@ -178,6 +178,7 @@ impl Run {
         simulation.set_wan_bandwidth(None);
         // Two rounds of the chunk collector free what the survivors do not retain.
         simulation.sleep(simulation.choose(&[Duration::ZERO, Duration::from_secs(20)])).await;
+        self.check_retained_versions().await;
         let retirements = retire_sites(&cluster.administrator, &[ORIGIN], TIMEOUT).await.expect("the survivors agree");
         let report_file = |file| tracing::info!("{file:?}");
         recover_lost_files(&cluster.administrator, &retirements, TIMEOUT, report_file)

@@ -311,6 +311,12 @@ impl VersionLedger {
         versions.rev().find(|each| each.lifetime.start == key.position).is_some_and(|each| each.lifetime.end.is_some())
     }
 
+    /// Whether an incomplete point lacks a version that the origin has ended: the origin writes faster than the site fetches.
+    pub fn lacks_ended_version(&self, directive: &FetchDirective) -> bool {
+        let mut ended = self.versions.values().flatten().filter(|each| each.lifetime.end.is_some());
+        ended.any(|version| directive.list_incomplete_points().any(|point| version.lifetime.contains(point)))
+    }
+
     /// It has the points that the scan has reached. `is_incomplete` tells whether a version at a position is still being fetched.
     pub fn create_report(
         &self,

@@ -75,6 +75,8 @@ pub struct RecoveryPoints {
     released: RecoveryPoint,
     /// As in [`crate::FetchReport`].
     pub(crate) skipped_at: u64,
+    /// The position of the last discard whose version a point has needed as a predecessor, and has given up.
+    pub(crate) abandoned_discard: u64,
 }
 
 impl RecoveryPoints {
@@ -96,6 +98,7 @@ impl RecoveryPoints {
             history: Vec::new(),
             released: RecoveryPoint::default(),
             skipped_at: 0,
+            abandoned_discard: 0,
         }
     }
 
@@ -189,6 +192,11 @@ impl RecoveryPoints {
 
     pub fn get_skip_timestamp(&self) -> u64 {
         self.skipped_at
+    }
+
+    /// A `sync` that has started before this position must not succeed, except at its own marker.
+    pub fn get_abandoned_discard(&self) -> u64 {
+        self.abandoned_discard
     }
 
     pub fn get_synced_position(&self) -> u64 {

@@ -244,6 +244,7 @@ fn a_full_site_settles_without_a_predecessor_only_a_window_into_its_rewrite() {
     assert_eq!((site.get_sync_result(marker), site.get_settled()), (None, 0));
     site.run_seconds(3);
     assert_eq!((site.get_sync_result(marker), site.get_settled()), (Some(false), site.position));
+    assert_eq!(site.points.get_abandoned_discard(), fragment.position);
 }
 
 #[test]
@@ -320,6 +321,6 @@ fn points_have_their_stored_encoding() {
     let mut points = RecoveryPoints::new(0, 0);
     let state = RecoveryPoint { position: 7, timestamp: 9 };
     points.record_job(CommittedJob { state, has_operations: true, is_at_marker: true, ..Default::default() });
-    let expected = [&[2, 0, 8, 3, 0, 7, 9, 0, 1, 7, 9, 0, 0, 1, 8][..], &[255; 9], &[1, 0, 0, 0]].concat();
+    let expected = [&[2, 0, 8, 3, 0, 7, 9, 0, 1, 7, 9, 0, 0, 1, 8][..], &[255; 9], &[1, 0, 0, 0, 0]].concat();
     assert_eq!(encode(&points)[..], expected);
 }

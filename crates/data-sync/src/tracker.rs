@@ -147,7 +147,10 @@ impl PointTracker {
             if report.last_unobtainable_discard > self.get_timers(point).aged {
                 // Only a point that is W into the rewrite can do without the predecessor.
                 point.is_marker = false;
-            } else if !point.is_pending() && report.last_undecided_discard <= self.applied_sample.aged {
+                continue;
+            }
+            points.abandoned_discard = points.abandoned_discard.max(report.last_unobtainable_discard);
+            if !point.is_pending() && report.last_undecided_discard <= self.applied_sample.aged {
                 let position = point.state.position;
                 if std::mem::take(&mut point.is_marker) {
                     probe!("data_sync.marker_confirmed");

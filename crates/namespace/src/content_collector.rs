@@ -149,6 +149,8 @@ impl ContentCollector {
                 PinnedReferences::load(store, &snapshots[0], needs_space && poll.has_full_disk(), &mut references)
                     .await?;
             let has_deferred = collector.mark_and_sweep(poll, epoch, &mut pinned).await? || pinned.has_recent_versions;
+            // What a full site can evict also depends on the positions of other sites.
+            let has_deferred = has_deferred || poll.has_full_disk();
             Ok(has_deferred || references.has_log_references || poll.needs_space() != needs_space)
         };
         run_with_snapshots(store, snapshots, round).await?

@@ -37,10 +37,11 @@ impl<'a> AwaitedPosition<'a> {
         }
     }
 
-    /// `None` if the call must still wait for the target with `target_position`. Otherwise, whether the target holds the state at
-    /// the call's marker, rather than a later one.
+    /// `None` if the call must still wait for `target`. Otherwise, whether the target holds the state at the call's marker, rather
+    /// than a later one. Fails if that later state can have only a fragment in place of a version that was whole at the call.
     pub async fn check_target(
         &self,
+        target: SiteId,
         target_position: &SitePosition,
         timeout: Duration,
     ) -> Result<Option<bool>, SyncError> {
@@ -50,11 +51,16 @@ impl<'a> AwaitedPosition<'a> {
         } else if self.marker.get().is_none() {
             self.renew_call(timeout).await?;
         }
-        Ok(match self.marker.get().filter(|&marker| marker <= synced).map(|marker| (self.origin, marker)) {
-            None => Some(true),
-            Some(marker) if target_position.unconfirmed_markers.contains(&marker) => None,
-            Some(marker) => Some(target_position.exact_markers.contains(&marker)),
-        })
+        let marker = self.marker.get().filter(|&marker| marker <= synced).map(|marker| (self.origin, marker));
+        if marker.is_some_and(|marker| target_position.unconfirmed_markers.contains(&marker)) {
+            Ok(None)
+        } else if target_position.abandoned_discards.get(self.origin) <= self.position {
+            Ok(Some(marker.is_none_or(|marker| target_position.exact_markers.contains(&marker))))
+        } else if marker.is_some_and(|marker| target_position.exact_markers.contains(&marker)) {
+            Ok(Some(true))
+        } else {
+            Err(SyncError::Abandoned { site: target, origin: self.origin })
+        }
     }
 
     async fn renew_call(&self, timeout: Duration) -> Result<(), SyncError> {

@@ -43,6 +43,8 @@ pub struct SitePosition {
     pub unconfirmed_markers: Vec<(SiteId, u64)>,
     /// Those of the markers whose own points have satisfied their calls.
     pub exact_markers: Vec<(SiteId, u64)>,
+    /// The position at which each origin has last discarded a version that the site needed, and could not get or store.
+    pub abandoned_discards: VersionVector,
     /// The site's own timestamp at which it last skipped a version of each origin.
     pub skipped_at: VersionVector,
     /// The sites from which no message has arrived directly for some seconds.
@@ -110,6 +112,8 @@ pub enum SyncError {
     Unreachable { site: SiteId, origin: SiteId },
     #[error("site {} does not yet hold all writes of site {}", site.0, origin.0)]
     Behind { site: SiteId, origin: SiteId },
+    #[error("site {} could not get or store a version that site {} has destroyed since the call started", site.0, origin.0)]
+    Abandoned { site: SiteId, origin: SiteId },
     #[error("site {} has lost all replicas of some file data, or is checking for that", site.0)]
     Damaged { site: SiteId },
     #[error("site {} was restored from an old backup, so its later writes reach no other site", site.0)]
@@ -161,6 +165,12 @@ impl SyncError {
             Self::Damaged { site } => {
                 format!("{} has lost all replicas of some file data, or is checking for that", get_name(site))
             }
+            Self::Abandoned { site, origin } => format!(
+                "{} could not get or store a version that {} has truncated or deleted since the call started; \
+                 check the free space of both, and repeat the call",
+                get_name(site),
+                get_name(origin)
+            ),
             Self::Behind { site, origin } => {
                 format!("{} does not yet hold all writes of {}", get_name(site), get_name(origin))
             }

@@ -166,7 +166,7 @@ impl TargetWait<'_> {
         }
         let mut is_exact = true;
         for awaited in self.awaited.iter().filter(|awaited| awaited.origin != site) {
-            let result = awaited.check_target(&position, self.get_call_timeout()).await?;
+            let result = awaited.check_target(site, &position, self.get_call_timeout()).await?;
             is_exact &= result.ok_or(SyncError::Behind { site, origin: awaited.origin })?;
         }
         let is_intact = position.damaged_file_count == 0 && position.audit_state == AuditState::Current;

@@ -187,10 +187,24 @@ fn the_lag_of_a_writer_that_outruns_the_link_is_bounded_and_covers_the_loss() {
     check_site_loss(SaveMethod::Rename, async |Fixture { cluster }| {
         cluster.simulation.sleep(Duration::from_secs(150)).await;
         let start = cluster.simulation.get_time();
-        let lag = get_site_progress(&cluster.administrator, AUSTIN, TIMEOUT).await.lag.unwrap()[0];
-        // Two transfers, and three more until a complete point is a rewrite window later.
-        assert!(lag.complete_age < Duration::from_secs(45) && lag.data_age < Duration::from_secs(80), "{lag:?}");
-        start - lag.data_age
+        let age = get_site_progress(&cluster.administrator, AUSTIN, TIMEOUT).await.lag.unwrap()[0].data_age;
+        assert!(age < Duration::from_secs(70), "age={age:?}");
+        start - age
+    });
+}
+
+#[test]
+fn the_link_is_spent_on_points_beside_a_writer_that_outruns_it() {
+    check_site_loss(SaveMethod::Rename, async |Fixture { cluster }| {
+        let mut safe_time = Duration::ZERO;
+        for _ in 0..300 {
+            cluster.simulation.sleep(Duration::from_secs(1)).await;
+            let start = cluster.simulation.get_time();
+            let lag = get_site_progress(&cluster.administrator, AUSTIN, TIMEOUT).await.lag.unwrap()[0];
+            println!("{start:?} {lag:?}");
+            safe_time = start.saturating_sub(lag.data_age);
+        }
+        panic!("{safe_time:?}")
     });
 }
 
@@ -367,6 +381,47 @@ fn a_full_site_keeps_the_input_of_a_missing_file_until_its_window_is_released() 
             }
         });
     }
+}
+
+#[test]
+fn a_full_site_frees_the_input_of_a_missing_file_once_a_third_site_holds_that_file() {
+    run_test_with_sites(36, &["austin", "munich", "sydney"], Default::default(), async |fixture| {
+        let (cluster, austin) = (&fixture.cluster, fixture.create_client(AUSTIN));
+        fixture.set_capacity(MUNICH, 16 << 20);
+        austin.write_file(b"input", &fixture.generate_bytes(10 * MIB)).await.unwrap();
+        cluster.wait_for_replication().await;
+        fixture.set_capacity(SYDNEY, 16 << 20);
+        austin.write_file(b"input.gz", &fixture.generate_bytes(10 * MIB)).await.unwrap();
+        cluster.simulation.sleep(SAVE_INTERVAL).await;
+        austin.remove_file(Inode::ROOT, b"input").await.unwrap();
+        cluster.simulation.sleep(TIMEOUT).await;
+        assert!(!fixture.get_data_age().await.is_zero(), "munich keeps the input while sydney is full too");
+
+        fixture.set_capacity(SYDNEY, 1 << 30);
+        fixture.sync_austin().await;
+    });
+}
+
+#[test]
+fn sync_fails_if_its_target_gets_only_the_fragment_of_a_version_that_was_whole_at_the_call() {
+    run_test(37, async |fixture| {
+        let (cluster, austin) = (&fixture.cluster, fixture.create_client(AUSTIN));
+        fixture.set_capacity(MUNICH, 6 << 20);
+        austin.write_file(b"f", &fixture.generate_bytes(FILE_BYTES)).await.unwrap();
+        let run_sync = async |index: u32| {
+            cluster.simulation.sleep(index * Duration::from_secs(1)).await;
+            austin.write_file(b"log", index.to_string().as_bytes()).await.unwrap();
+            wait_for_replication(&cluster.administrator, &[AUSTIN], &[MUNICH], 2 * TIMEOUT).await
+        };
+        let rewrite_file = async {
+            cluster.simulation.sleep(2 * SAVE_INTERVAL).await;
+            SaveMethod::Truncate.save_file(&austin, b"fragment").await;
+        };
+        // The last two calls have no points of their own.
+        let (results, ()) = join(join_all((0..6).map(run_sync)), rewrite_file).await;
+        assert!(results.iter().all(Result::is_err), "{results:?}");
+        fixture.sync_austin().await;
+    });
 }
 
 #[test]

@@ -20,7 +20,8 @@ impl EvictedVersions {
         for origin in store.attachments.list_active_peers() {
             if let Some(points) = snapshot.load_recovery_points(origin).await? {
                 let versions = load_retained_versions(&store.router.layout, snapshot, origin).await?;
-                evicted.select_versions(chunks, &points, &versions).await;
+                let settled_elsewhere = store.attachments.find_position_settled_elsewhere(origin);
+                evicted.select_versions(chunks, &points, settled_elsewhere, &versions).await;
             }
         }
         Ok(evicted)
@@ -30,6 +31,7 @@ impl EvictedVersions {
         &mut self,
         chunks: &ChunkClient,
         points: &RecoveryPoints,
+        settled_elsewhere: u64,
         versions: &BTreeMap<Timestamp, RetainedVersion>,
     ) {
         let (complete, next) = (points.get_window().complete.position, points.find_next_position());
@@ -56,6 +58,10 @@ impl EvictedVersions {
             } else if end <= complete {
                 candidates.push(timestamp);
                 candidate_bytes.push(usage.held_bytes);
+            } else if end <= settled_elsewhere && !is_pending {
+                // A third site holds its successor. That site is complete beyond `end`, so it does not rely on this one in turn.
+                probe!("namespace.version_left_to_third_site");
+                self.0.insert(timestamp);
             }
         }
         candidate_bytes.reverse();

@@ -33,7 +33,8 @@ fn status_and_sync_report_a_cut_link() {
     cluster.run_command("dev heal DIR");
     cluster.sync_sites();
     let no_lag = json!([{
-        "to": "munich", "metadata_seconds": 0.0, "data_seconds": 0.0, "data_bytes": 0, "bytes_per_second": 0, "drain_seconds": 0.0
+        "to": "munich", "metadata_seconds": 0.0, "complete_seconds": 0.0, "data_seconds": 0.0, "data_bytes": 0,
+        "bytes_per_second": 0, "drain_seconds": 0.0
     }]);
     wait_until("the lag is zero", || cluster.query_json("status")["sites"][0]["lag"] == no_lag);
     wait_until("the link is reported", || cluster.run_command("status --cluster DIR").starts_with("HEALTHY"));

@@ -44,8 +44,6 @@ const SCAN_POLL_INTERVAL: Duration = Duration::from_millis(10);
 pub(super) struct SizeClass {
     pub queue: Rc<RefCell<Queue>>,
     slots: Semaphore,
-    /// Each running fetch of a version that only a point needs holds a reference.
-    point_fetches: Rc<()>,
 }
 
 impl SizeClass {
@@ -115,7 +113,6 @@ impl Fetcher {
         let classes = std::array::from_fn(|index| SizeClass {
             queue: queues[index].clone(),
             slots: Semaphore::new(SIZE_CLASSES[index].1),
-            point_fetches: Rc::default(),
         });
         Self {
             store,
@@ -225,8 +222,9 @@ impl Fetcher {
             (SizeClass::find_index(version.byte_count), self.get_progress().directive.borrow());
         class_index > 0
             && version.writer == self.origin
-            && Rc::strong_count(&self.classes[class_index].point_fetches) > 1
-            && directive.list_incomplete_points().all(|point| point.position < version.timestamp)
+            && self.classes[class_index].queue.borrow().lacks_ended_version
+            && directive.list_incomplete_points().map(|point| point.position < version.timestamp).min() == Some(true)
+            && directive.list_relayed_points().all(|point| point.position < version.timestamp)
     }
 
     /// Returns whether the site holds what the rows need by `plan`.
@@ -262,7 +260,6 @@ impl Fetcher {
         version: &NeededVersion,
         is_own_point: bool,
     ) -> Attempt {
-        let _point_fetch = class.point_fetches.clone();
         let (key, versions) = (EntryKey::Subject(subject), slice::from_ref(version));
         let fetch = self.fetch_and_record(class, key, versions);
         if self.fetch_unless_replaced(class, key, versions.iter(), fetch).await != Some(false) {
@@ -453,7 +450,8 @@ impl Fetcher {
         self.applied.get()
     }
 
-    /// Returns the result of the `fetch` of `versions`, or `None` if the entry `key` has ceased to need them.
+    /// Returns the result of the `fetch` of `versions`, or `None` if the entry `key` has ceased to need them, or if they
+    /// should wait for the points.
     async fn fetch_unless_replaced(
         &self,
         class: &SizeClass,
@@ -472,6 +470,9 @@ impl Fetcher {
         let wait_for_replacement = async {
             loop {
                 self.leader.runtime.sleep(interval).await;
+                if versions.clone().map(|version| self.should_wait_for_points(version)).min() == Some(true) {
+                    return;
+                }
                 if (!is_small_and_old || is_replaced())
                     && let Some(plan) = Box::pin(self.create_plan(class, key)).await
                     && !versions

@@ -92,6 +92,19 @@ impl Attachments {
         store.shards.list_peer_sites().filter(|&site| retirements.get_final_cut(site).is_none()).collect()
     }
 
+    /// The greatest position of `origin` that an intact third site has settled. This node must lead the topology shard.
+    pub fn find_position_settled_elsewhere(&self, origin: SiteId) -> u64 {
+        let store = self.get_store();
+        let gossip = store.replication.gossip.borrow();
+        let is_intact = |&peer: &SiteId| {
+            gossip.is_reachable(store.site, peer)
+                && gossip.get_position(peer).damaged_file_count == 0
+                && !gossip.get_position(store.site).restored_sites.contains(&peer)
+        };
+        let peers = self.list_active_peers().into_iter().filter(|&peer| peer != origin).filter(is_intact);
+        peers.map(|peer| gossip.get_position(peer).settled.get(origin)).max().unwrap_or(0)
+    }
+
     /// The descriptors of the versions that this site has ended, but that a recovery point of another site can need.
     pub async fn list_awaited_versions(&self, snapshot: &SiteSnapshot) -> Result<Vec<Bytes>, SnapshotError> {
         let (store, data, mut descriptors) = (self.get_store(), &**self.get_data(), Vec::new());

@@ -63,6 +63,7 @@ impl AttachmentProgress {
         let [first, others @ ..] = self.queues.each_ref().map(|queue| {
             let mut queue = queue.borrow_mut();
             queue.ledger.follow_directive(directive);
+            queue.lacks_ended_version = queue.ledger.lacks_ended_version(directive);
             *expires_at += REUSE_TIME_PER_ENTRY * queue.ledger.get_entry_count() as u32;
             queue.ledger.create_report(directive, is_out_of_space, |position| queue.is_incomplete_at(position))
         });

@@ -63,6 +63,8 @@ pub(super) struct Queue {
     pub awaited_merge: u64,
     /// Its scan runs ahead of `scanned`, to find the replacements behind a backlog.
     pub ledger: VersionLedger,
+    /// The result of [`VersionLedger::lacks_ended_version`] at the last report.
+    pub lacks_ended_version: bool,
     /// The entries whose running plans can have missed a related subject.
     pub invalid_plans: BTreeSet<EntryKey>,
     entries: HashMap<EntryKey, Entry>,

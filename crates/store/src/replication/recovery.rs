@@ -49,6 +49,7 @@ pub(crate) fn describe_points(position: &mut SitePosition, stored: &BTreeMap<Sit
         let retired = position.retirements.get_final_cut(origin).map(|_| position.complete.get(origin));
         position.settled.set(origin, retired.unwrap_or(points.get_window().settled.position));
         position.synced.set(origin, retired.unwrap_or(points.get_synced_position()));
+        position.abandoned_discards.set(origin, points.get_abandoned_discard());
         position.skipped_at.set(origin, points.get_skip_timestamp());
         position.pending_points.extend(points.list_pending_positions().map(|each| (origin, each)));
         position.unconfirmed_markers.extend(points.list_unconfirmed_markers().map(|each| (origin, each)));

@@ -24,6 +24,8 @@ const MAP_PROPAGATION_TIME: Duration = Duration::from_secs(2);
 pub struct ContentUsage {
     pub held_bytes: u64,
     pub missing_bytes: u64,
+    /// The part of `held_bytes` that lacks a quorum of replicas, as a write to full disks leaves it.
+    pub underreplicated_bytes: u64,
 }
 
 impl ChunkClient {
@@ -60,7 +62,12 @@ impl ChunkClient {
     pub async fn measure_content(&self, manifest: &Manifest, counted_chunks: &mut BTreeSet<ChunkId>) -> ContentUsage {
         let (replicas, mut missing_chunks, mut usage) = (&self.replicas, BTreeSet::new(), ContentUsage::default());
         let probe_subtree = async |Subtree { chunk, height }| {
-            let is_absent = replicas.is_chunk_absent(chunk, &[replicas.site], QUORUM - 1).await == Ok(true);
+            let nodes = place_chunk(&replicas.membership, replicas.site, &chunk);
+            let answers = join_all(nodes.iter().map(|&node| replicas.probe_node(node, vec![chunk]))).await;
+            let count_answers = |is_held| answers.iter().flatten().filter(|flags| flags[0] == is_held).count();
+            let is_absent = count_answers(true) == 0
+                && replicas.is_chunk_absent(chunk, &[replicas.site], QUORUM - 1).await == Ok(true);
+            let lacks_quorum = nodes.len() - count_answers(false) < QUORUM;
             let page = match height {
                 0 => None,
                 _ if is_absent => {
@@ -69,17 +76,18 @@ impl ChunkClient {
                 _ => replicas.read_local(chunk, chunk.get_full_range()).await,
             };
             let children = page.and_then(|page| decode_page(&page, height).ok()).map(|each| list_subtrees(&each));
-            (chunk, is_absent, children.unwrap_or_default())
+            (chunk, is_absent, lacks_quorum, children.unwrap_or_default())
         };
         let mut pending = list_subtrees(manifest.get_root());
         while !pending.is_empty() {
             let mut batch = pending.split_off(pending.len().saturating_sub(PROBE_CONCURRENCY));
             batch.retain(|subtree| subtree.height > 0 || !counted_chunks.contains(&subtree.chunk));
-            for (chunk, is_absent, children) in join_all(batch.into_iter().map(probe_subtree)).await {
+            for (chunk, is_absent, lacks_quorum, children) in join_all(batch.into_iter().map(probe_subtree)).await {
                 if is_absent && missing_chunks.insert(chunk) {
                     usage.missing_bytes += u64::from(chunk.length);
                 } else if !is_absent && counted_chunks.insert(chunk) {
                     usage.held_bytes += u64::from(chunk.length);
+                    usage.underreplicated_bytes += if lacks_quorum { u64::from(chunk.length) } else { 0 };
                 }
                 pending.extend(children);
             }

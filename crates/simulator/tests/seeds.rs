@@ -17,6 +17,13 @@ fn seeds_pass_and_reach_the_common_probes() {
 }
 
 #[test]
+fn protected_versions_survive_their_site_in_recovery_runs() {
+    let output = run_simulator(&["--recovery", "0..20"]);
+    let text = String::from_utf8_lossy(&output.stdout);
+    assert!(output.status.success() && text.contains("\n20 seeds passed, 0 failed"), "{text}");
+}
+
+#[test]
 fn seed_replays_exactly_whatever_ran_before_it() {
     let outcomes = [0, 1, 2, 3].map(run_seed);
     let replayed = std::thread::spawn(|| [3, 2, 1, 0].map(run_seed)).join().unwrap();

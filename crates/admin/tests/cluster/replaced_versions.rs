@@ -194,22 +194,23 @@ fn the_lag_of_a_writer_that_outruns_the_link_is_bounded_and_covers_the_loss() {
 }
 
 #[test]
-fn the_link_is_spent_on_points_beside_a_writer_that_outruns_it() {
+fn a_point_takes_one_transfer_beside_a_writer_that_outruns_the_link() {
     check_site_loss(SaveMethod::Rename, async |Fixture { cluster }| {
-        let mut safe_time = Duration::ZERO;
-        for _ in 0..300 {
+        let (mut age_sum, mut safe_time, sample_count) = (Duration::ZERO, Duration::ZERO, 200);
+        cluster.simulation.sleep(Duration::from_secs(30)).await;
+        for _ in 0..sample_count {
             cluster.simulation.sleep(Duration::from_secs(1)).await;
             let start = cluster.simulation.get_time();
             let lag = get_site_progress(&cluster.administrator, AUSTIN, TIMEOUT).await.lag.unwrap()[0];
-            println!("{start:?} {lag:?}");
-            safe_time = start.saturating_sub(lag.data_age);
+            (age_sum, safe_time) = (age_sum + lag.complete_age, start.saturating_sub(lag.data_age));
         }
-        panic!("{safe_time:?}")
+        // The newest complete point is between one and two transfers old.
+        assert!(age_sum / sample_count < Duration::from_secs(23), "mean_age={:?}", age_sum / sample_count);
+        safe_time
     });
 }
 
 #[test]
-#[ignore = "a retirement does not yet save a version that a survivor has deleted"]
 fn a_file_that_is_copied_and_then_deleted_or_truncated_stays_in_the_lag_until_it_or_the_copy_arrives() {
     // The site that changes the file, and the lengths with which it overwrites it. Without any, it deletes the file.
     for (site, lengths) in
@@ -988,7 +989,6 @@ fn sync_skips_the_files_of_temporary_directories_although_they_have_one_name() {
 }
 
 #[test]
-#[ignore = "a retirement does not yet save a version that a survivor has deleted"]
 fn sync_protects_a_version_that_the_target_deletes_for_its_successor() {
     run_test(33, async |fixture| {
         let (cluster, munich) = (&fixture.cluster, fixture.create_client(MUNICH));

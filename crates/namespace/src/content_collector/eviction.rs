@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use pandofs_chunks::{ChunkClient, ContentUsage, Manifest};
+use pandofs_chunks::{ChunkClient, Manifest};
 use pandofs_crdt::Timestamp;
 use pandofs_data_sync::{RecoveryPoints, select_evictions};
 use pandofs_runtime::probe;
@@ -36,13 +36,13 @@ impl EvictedVersions {
     ) {
         let (complete, next) = (points.get_window().complete.position, points.find_next_position());
         // A chunk counts for the newest version that has it, because evicting an older one does not free it.
-        let (mut counted_chunks, mut next_usage) = (BTreeSet::new(), ContentUsage::default());
+        let (mut counted_chunks, mut next_bytes, mut stored_bytes) = (BTreeSet::new(), 0, 0);
         for (timestamp, version) in versions.iter().filter(|(timestamp, _)| timestamp.time <= next) {
             if version.ended_at.is_none_or(|end| end > next) {
                 let usage = chunks.measure_content(&version.manifest, &mut counted_chunks).await;
-                if timestamp.time > complete && usage.missing_bytes > 0 {
-                    next_usage.held_bytes += usage.held_bytes;
-                    next_usage.missing_bytes += usage.missing_bytes;
+                if timestamp.time > complete && usage.missing_bytes + usage.underreplicated_bytes > 0 {
+                    next_bytes += usage.held_bytes + usage.missing_bytes;
+                    stored_bytes += usage.held_bytes - usage.underreplicated_bytes;
                 }
             }
         }
@@ -65,8 +65,7 @@ impl EvictedVersions {
             }
         }
         candidate_bytes.reverse();
-        let ContentUsage { held_bytes, missing_bytes } = next_usage;
-        let evicted_count = select_evictions(&candidate_bytes, held_bytes + missing_bytes, held_bytes);
+        let evicted_count = select_evictions(&candidate_bytes, next_bytes, stored_bytes);
         probe!("namespace.retained_version_evicted" if evicted_count > 0);
         self.0.extend(candidates.into_iter().rev().take(evicted_count));
     }

@@ -141,9 +141,9 @@ impl Fetcher {
     pub async fn fetch_entry(&self, class_index: usize, key: EntryKey) {
         let class = &self.classes[class_index];
         let mut has_failed = false;
-        let purge_deadline = self.leader.runtime.get_monotonic_time() + PURGE_TIMEOUT;
+        let mut purge_deadline = None;
         loop {
-            let through = match self.run_attempt(class_index, key, purge_deadline).await {
+            let through = match self.run_attempt(class_index, key, &mut purge_deadline).await {
                 Attempt::Completed { .. } if class.queue.borrow_mut().invalid_plans.remove(&key) => continue,
                 Attempt::Completed { through } => through,
                 Attempt::Postponed => continue,
@@ -174,7 +174,8 @@ impl Fetcher {
         }
     }
 
-    async fn run_attempt(&self, class_index: usize, key: EntryKey, purge_deadline: Duration) -> Attempt {
+    /// `purge_deadline` is set by the first attempt that finds the subject deleted.
+    async fn run_attempt(&self, class_index: usize, key: EntryKey, purge_deadline: &mut Option<Duration>) -> Attempt {
         let class = &self.classes[class_index];
         let mut slot = class.acquire_slot().await;
         let first_timestamp = class.queue.borrow().get_entry(key).get_first_timestamp();
@@ -192,7 +193,8 @@ impl Fetcher {
         if let (EntryKey::Subject(subject), Some((version, is_own_point))) = (key, &plan.points.version) {
             return Box::pin(self.fetch_point_version(class, subject, version, *is_own_point)).await;
         }
-        if plan.is_purge_expected && self.leader.runtime.get_monotonic_time() < purge_deadline
+        let now = self.leader.runtime.get_monotonic_time();
+        if plan.is_purge_expected && now < *purge_deadline.get_or_insert(now + PURGE_TIMEOUT)
             || !plan.versions.is_empty() && plan.versions.iter().all(|version| self.should_wait_for_points(version))
         {
             drop(slot);

@@ -102,7 +102,10 @@ impl Run {
             let lineage = Rc::new(Lineage {
                 directory: format!("job-{}", self.lineages.borrow().len()),
                 method: random.choose(&SAVE_METHODS),
-                byte_count: random.choose(&[40_000, 300_000, 300_000, 1_200_000]),
+                byte_count: match self.has_small_disks {
+                    true => 1_200_000,
+                    false => random.choose(&[40_000, 300_000, 300_000, 1_200_000]),
+                },
                 versions: RefCell::default(),
                 checked: RefCell::default(),
                 rewrite_start: Cell::default(),

@@ -37,6 +37,7 @@ pub const RECOVERY_PROBES: &[(&str, u64)] = &[
     ("data_sync.predecessor_needed", 50),
     ("data_sync.settling_delayed", 50),
     ("data_sync.target_replaced", 50),
+    ("namespace.retained_version_evicted", 200),
     ("simulator.recovery.earlier_version_restored", 50),
     ("simulator.recovery.held_version_checked", 50),
     ("simulator.recovery.lag_drained", 50),
@@ -47,6 +48,8 @@ pub const RECOVERY_PROBES: &[(&str, u64)] = &[
 
 struct Run {
     cluster: Rc<SimulatedCluster>,
+    /// Whether the disks of the survivors have room for only a few versions.
+    has_small_disks: bool,
     /// No save, call of `sync` or fault starts after it.
     end_time: Duration,
     lineages: RefCell<Vec<Rc<Lineage>>>,
@@ -64,9 +67,12 @@ pub fn run_recovery_seed(seed: u64) -> Outcome {
         simulation.set_time_limit(TIME_LIMIT);
         let recorder = Recorder::install(std::iter::empty());
         let run = Run::start(simulation).await;
-        let job_count = simulation.choose(&[1, 1, 2, 4]);
-        let sync_count = simulation.choose(&[0, 0, 2, 6, 30]);
-        let waits_for_idle = simulation.generate_bool(15);
+        let (job_count, sync_count, waits_for_idle) = match run.has_small_disks {
+            true => (1, 0, false),
+            false => {
+                (simulation.choose(&[1, 1, 2, 4]), simulation.choose(&[0, 0, 2, 6, 30]), simulation.generate_bool(15))
+            }
+        };
         let load = async {
             let jobs = join_all((0..job_count).map(|_| run.run_jobs()));
             let calls = pin!(join3(jobs, join_all((0..sync_count).map(|_| run.run_sync())), run.inject_faults()));
@@ -111,13 +117,24 @@ impl Run {
         let cluster = SimulatedCluster::start(simulation, layout, options).await;
         cluster.wait_for_replication().await;
         simulation.set_wan_bandwidth(Some(simulation.choose(&[1, 2, 5])));
-        Self {
+        let run = Self {
             cluster,
+            has_small_disks: simulation.generate_bool(10),
             end_time: simulation.get_time() + REWRITE_WINDOW + simulation.generate_duration(7 * REWRITE_WINDOW),
             lineages: RefCell::default(),
             origin_fault_times: RefCell::default(),
             settled_time: Cell::default(),
             synced_time: Cell::default(),
+        };
+        if run.has_small_disks {
+            run.set_survivor_capacity(simulation.choose(&[3 << 20, 4 << 20, 6 << 20]));
+        }
+        run
+    }
+
+    fn set_survivor_capacity(&self, byte_count: u64) {
+        for node in self.list_survivors().into_iter().flat_map(|site| self.cluster.layout.list_nodes(site)) {
+            self.cluster.get_storage(node).chunks.disk.set_capacity(byte_count);
         }
     }
 
@@ -179,6 +196,9 @@ impl Run {
         // Two rounds of the chunk collector free what the survivors do not retain.
         simulation.sleep(simulation.choose(&[Duration::ZERO, Duration::from_secs(20)])).await;
         self.check_retained_versions().await;
+        if self.has_small_disks {
+            self.set_survivor_capacity(1 << 30);
+        }
         let retirements = retire_sites(&cluster.administrator, &[ORIGIN], TIMEOUT).await.expect("the survivors agree");
         let report_file = |file| tracing::info!("{file:?}");
         recover_lost_files(&cluster.administrator, &retirements, TIMEOUT, report_file)

@@ -57,7 +57,15 @@ impl Fetcher {
             result.first_undecided = result.first_undecided.or(is_undecided.then_some(item.timestamp));
             let end = lifetime.end.filter(|_| !is_referenced).unwrap_or(u64::MAX);
             let is_needed = is_referenced || is_undecided || last_point.is_some();
-            queue.set_needed_until(entry_key, index, if is_needed { end } else { 0 });
+            // A relayed site gives up a version once the complete position of this site has passed it.
+            let needed_until = if is_relayed {
+                u64::MAX
+            } else if is_needed {
+                end
+            } else {
+                0
+            };
+            queue.set_needed_until(entry_key, index, needed_until);
         }
         result
     }

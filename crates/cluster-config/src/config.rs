@@ -69,11 +69,13 @@ pub struct Tuning {
     pub dead_node_seconds: u32,
     /// The limit on the rate at which each event loop sends copies of shards.
     pub snapshot_mib_per_second: u32,
+    /// Whether each site takes a snapshot of the tree every five minutes.
+    pub scheduled_snapshots: bool,
 }
 
 impl Default for Tuning {
     fn default() -> Self {
-        Self { write_buffer_mib: 64, dead_node_seconds: 300, snapshot_mib_per_second: 64 }
+        Self { write_buffer_mib: 64, dead_node_seconds: 300, snapshot_mib_per_second: 64, scheduled_snapshots: true }
     }
 }
 

@@ -7,7 +7,7 @@ use std::path::Path;
 use std::process::Command;
 
 use anyhow::{Context, Result};
-use pandofs_cluster_config::{CLUSTER_FILE_NAME, ClusterConfig, ClusterDirectory, NodeConfig, SiteConfig};
+use pandofs_cluster_config::{CLUSTER_FILE_NAME, ClusterConfig, ClusterDirectory, NodeConfig, SiteConfig, Tuning};
 use pandofs_transport::{NodeId, Plane, SiteId};
 
 use crate::UsageError;
@@ -115,6 +115,7 @@ impl Launcher<'_> {
             let config = ClusterConfig {
                 data_shard_count: layout.data_shard_count,
                 event_loop_count: layout.event_loop_count,
+                tuning: Tuning { scheduled_snapshots: false, ..Tuning::default() },
                 ..ClusterConfig::new(sites)
             };
             return Ok(ClusterDirectory::initialize(self.directory, &config)?);

@@ -30,6 +30,7 @@ use crate::processes::Processes;
 use crate::revalidation::Denials;
 use crate::self_calls::SelfCalls;
 use crate::size_lookups::SizeLookups;
+use crate::snapshots::SnapshotState;
 use crate::splices::Splices;
 use crate::system_call::SYSTEM_CALL_TIMEOUT;
 use crate::working_directories::WorkingDirectories;
@@ -57,6 +58,7 @@ pub(crate) struct MountState {
     pub request_counts: RefCell<HashMap<u32, usize>>,
     pub denials: Denials,
     pub polling: Polling,
+    pub snapshots: SnapshotState,
     pub splices: Splices,
     pub working_directories: WorkingDirectories,
     pub size_lookups: SizeLookups,
@@ -107,6 +109,7 @@ impl MountState {
             request_counts: RefCell::default(),
             denials: Denials::default(),
             polling: Polling::default(),
+            snapshots: SnapshotState::default(),
             splices,
             working_directories,
             size_lookups,

@@ -29,6 +29,7 @@ use serde::{Deserialize, Serialize};
 use crate::context::Context;
 use crate::directories::OpenDirectory;
 use crate::errno::Failure;
+use crate::{SnapshotCommand, SnapshotFailure, SnapshotOutput};
 
 /// An `ioctl` number has 14 bits for the size of its argument.
 const BUFFER_BYTES: usize = 16_000;
@@ -50,6 +51,7 @@ enum Command {
     OpenLastCompleteVersion { name: Bytes },
     ReadOpenedVersion { offset: u64 },
     CloneTree { source: Bytes, target: Bytes },
+    Snapshot(SnapshotCommand),
 }
 
 /// A file whose data the mount's site does not hold in full.
@@ -142,6 +144,13 @@ impl MountControl {
         self.run_command(&Command::CloneTree { source, target })
     }
 
+    pub fn run_snapshot_command(
+        &self,
+        command: SnapshotCommand,
+    ) -> io::Result<Result<SnapshotOutput, SnapshotFailure>> {
+        self.run_command(&Command::Snapshot(command))
+    }
+
     fn run_command<T: DeserializeOwned>(&self, command: &Command) -> io::Result<T> {
         let (command, mut buffer) = (encode(command), [0; BUFFER_BYTES]);
         let request = [&(command.len() as u16).to_le_bytes(), &command[..]].concat();
@@ -199,6 +208,7 @@ impl Context {
     async fn run_command(&self, command: Command, directory: Option<&OpenDirectory>) -> Result<Bytes, Failure> {
         let directory = directory.ok_or(Errno::ENOTTY);
         Ok(match command {
+            Command::Snapshot(command) => encode(&Box::pin(self.run_snapshot_command(directory?.inode, command)).await),
             Command::ListConflicts => encode(&self.list_conflicts(directory?.inode).await?),
             Command::GetChangeToken { name } => {
                 encode(&ChangeToken::from(self.client.lookup(directory?.inode, &name).await?))

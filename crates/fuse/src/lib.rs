@@ -45,6 +45,7 @@ mod reply;
 mod revalidation;
 mod self_calls;
 mod size_lookups;
+mod snapshots;
 mod splices;
 mod squashed_root;
 mod stalled_reads;
@@ -57,6 +58,7 @@ mod xattrs;
 
 pub use control::{IncompleteEntry, LastCompleteVersion, MountControl, ReplicationError, SubtreeConflicts};
 pub use mount::{MountFlags, serve_mount};
+pub use snapshots::{SnapshotCommand, SnapshotFailure, SnapshotOutput};
 
 /// `PANDOFS_OPEN_FILES=delegations` selects the open-file layer of `pandofs_vfs`. It is off until that passes all cases.
 fn is_legacy() -> bool {

@@ -89,6 +89,9 @@ impl ContentCollector {
         if !poll.has_chunks() || poll.is_blocked_by_peer() {
             return Ok(());
         }
+        if poll.needs_space() {
+            crate::snapshots::schedule::free_scheduled_snapshots(store, poll.has_full_disk()).await?;
+        }
         let shards = store.attachments.raise_epochs(0).await?;
         if self.collected_state.as_ref().is_some_and(|state| (&state.0, &state.1) == (&poll, &shards)) {
             return Ok(());

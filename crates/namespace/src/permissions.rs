@@ -87,6 +87,10 @@ impl User {
         )
     }
 
+    pub fn get_uid(&self) -> u32 {
+        self.credentials.uid
+    }
+
     pub fn is_root(&self) -> bool {
         self.credentials.is_root()
     }

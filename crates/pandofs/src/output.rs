@@ -4,8 +4,10 @@ use std::fmt::Display;
 use std::io::{self, Write};
 
 use anyhow::{Context, Result};
+use pandofs_client::FileTime;
 pub use pandofs_monitor::escape_path;
 use serde::Serialize;
+use time::OffsetDateTime;
 use unicode_width::UnicodeWidthStr;
 
 use crate::progress::clear_progress;
@@ -17,6 +19,12 @@ pub fn print_line(text: impl Display) -> Result<()> {
         Err(error) if error.kind() == io::ErrorKind::BrokenPipe => Ok(()),
         result => result.context("cannot write to standard output"),
     }
+}
+
+/// RFC 3339, in UTC.
+pub fn format_time(time: FileTime) -> String {
+    let Ok(time) = OffsetDateTime::from_unix_timestamp(time.seconds) else { return "unknown".into() };
+    format!("{}T{:02}:{:02}:{:02}Z", time.date(), time.hour(), time.minute(), time.second())
 }
 
 pub fn print_json(value: &impl Serialize) -> Result<()> {

@@ -178,6 +178,8 @@ pub enum Call {
     CreateFiles(CreateFiles),
     /// `Attributes`, of the inode that has the content.
     Restore(Restore),
+    /// Each of its variants names the reply.
+    Snapshot(crate::SnapshotCall),
 }
 
 /// `open(O_CREAT)`, `mknod` and `symlink`.
@@ -466,6 +468,7 @@ impl Call {
             Self::ReadFiles { inodes } => {
                 inodes.first().map_or(ShardId::TOPOLOGY, |inode| shards.get_home_shard(*inode))
             }
+            Self::Snapshot(call) => call.get_shard(shards),
             Self::Restore(restore) => shards.get_home_shard(restore.expected.inode),
             Self::LeaseNames { parent, names } => get_entry_shard(*parent, names.first().map_or(&[], |name| name)),
             Self::Revive(revive) => shards.get_home_shard(revive.commit.inode),

@@ -88,6 +88,8 @@ pub enum Error {
     ClaimantSilent,
     #[error("the site was restored from a backup, and the inode number of the handle now belongs to another file")]
     InodeReused,
+    #[error("the cluster already has {} manual snapshots", crate::MAX_MANUAL_SNAPSHOT_COUNT)]
+    TooManySnapshots,
 }
 
 impl Error {
@@ -111,6 +113,7 @@ impl Error {
             Self::FileChanged => libc::EBUSY,
             Self::TooManyLocks => libc::ENOLCK,
             Self::TooManyLinks => libc::EMLINK,
+            Self::TooManySnapshots => libc::EDQUOT,
             Self::NoXattr => libc::ENODATA,
             Self::InvalidXattrName => libc::ERANGE,
             Self::XattrTooLarge => libc::E2BIG,

@@ -19,6 +19,7 @@ pub mod limits;
 mod mapping_claim;
 mod reply;
 mod routing;
+mod snapshot;
 pub mod timing;
 mod token;
 mod touch;
@@ -55,12 +56,17 @@ pub use mapping_claim::{
     MappingClaim,
 };
 pub use pandofs_crdt::{FileKind, FileTime, Inode, Location, Ownership};
-pub use pandofs_types::RequestId;
+pub use pandofs_types::{
+    MAX_MANUAL_SNAPSHOT_COUNT, MAX_SNAPSHOT_NAME_BYTES, RequestId, Snapshot, SnapshotDefinition, SnapshotKind,
+};
 pub use reply::{
     CommitOutcome, Conflict, ConflictKind, ConflictPage, DirectoryEntry, DirectoryPage, Entry, FileLocation,
     GroupOutcome, ListingId, OpenFile, PathComponent, Redirect, RemovedLink, Reply, Response, Statistics,
 };
 pub use routing::{NameHash, ShardMap, compose_inode, get_inode_origin, is_directory_inode};
+pub use snapshot::{
+    SNAPSHOT_DIRECTORY_NAME, SnapshotCall, SnapshotInode, SnapshotPage, find_snapshot, validate_snapshot_name,
+};
 pub use timing::{HANDLE_LEASE_TIME, HANDLE_RENEWAL_INTERVAL, LOCK_LEASE};
 pub use token::{HandleAccess, InodeToken};
 pub use touch::{Touch, TouchKind, TouchedVersion};

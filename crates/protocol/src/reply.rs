@@ -83,6 +83,9 @@ pub enum Reply {
     PlacementStamps(Vec<u32>),
     SourceFiles(Vec<Result<crate::SourceFile, Error>>),
     Inodes(Vec<Inode>),
+    Snapshots(Vec<crate::Snapshot>),
+    SnapshotInode(crate::SnapshotInode),
+    SnapshotPage(crate::SnapshotPage),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -71,6 +71,7 @@ impl Call {
             | Self::ListDirectory(ListDirectory { directory: inode, .. })
             | Self::LeasePartition { directory: inode, .. }
             | Self::GetPath { directory: inode }
+            | Self::Snapshot(crate::SnapshotCall::Enter { directory: inode, .. })
             | Self::GuessPath { directory: inode }
             | Self::GetParent { directory: inode }
             | Self::ListConflicts { directory: inode, .. } => vec![*inode],
@@ -107,6 +108,7 @@ impl Call {
             | Self::PollLease { .. }
             | Self::PollFiles(_)
             | Self::ListBlockingHolders { .. }
+            | Self::Snapshot(_)
             | Self::GetPlacementStamps { .. }
             | Self::WatchClaims(_)
             | Self::RenewHandles(_)

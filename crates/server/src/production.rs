@@ -185,6 +185,7 @@ fn create_loop_options(config: &ClusterConfig) -> NodeOptions {
     options.consensus.checkpoint_log_bytes /= loop_count;
     options.consensus.retained_log_bytes /= loop_count;
     options.consensus.snapshot_bytes_per_second = u64::from(config.tuning.snapshot_mib_per_second) << 20;
+    options.namespace.takes_scheduled_snapshots = config.tuning.scheduled_snapshots;
     options.balancer.dead_node_timeout = Duration::from_secs(config.tuning.dead_node_seconds.into());
     options
 }

@@ -5,6 +5,7 @@ mod lease;
 mod lock;
 mod receipt;
 mod request;
+mod snapshot;
 mod version_vector;
 
 pub use identifiers::{NodeId, ShardId, SiteId};
@@ -12,4 +13,5 @@ pub use lease::{LEASE_TIME, LeaseExtension, LeaseKey, LeasePoll, LeaseRenewal, L
 pub use lock::{LockId, LockMode};
 pub use receipt::CommitReceipt;
 pub use request::RequestId;
+pub use snapshot::{MAX_MANUAL_SNAPSHOT_COUNT, MAX_SNAPSHOT_NAME_BYTES, Snapshot, SnapshotDefinition, SnapshotKind};
 pub use version_vector::VersionVector;

@@ -256,7 +256,7 @@ impl NamespaceService {
 }
 
 /// What a union lists from `cursor` on for `rows`, which are whole name groups of its members, in the order of the groups.
-fn combine_rows(rows: &[Row], cursor: NameHash, site_names: &[String]) -> Vec<DirectoryEntry> {
+pub(crate) fn combine_rows(rows: &[Row], cursor: NameHash, site_names: &[String]) -> Vec<DirectoryEntry> {
     let get_group = |(key, _): &Row| read_entry_hash(key).get_group_start();
     let mut entries = Vec::with_capacity(rows.len());
     for group in rows.chunk_by(|left, right| get_group(left) == get_group(right)) {
@@ -268,7 +268,7 @@ fn combine_rows(rows: &[Row], cursor: NameHash, site_names: &[String]) -> Vec<Di
     entries
 }
 
-fn describe_entry(hash: NameHash, Entry { name, claim, .. }: Entry) -> DirectoryEntry {
+pub(crate) fn describe_entry(hash: NameHash, Entry { name, claim, .. }: Entry) -> DirectoryEntry {
     let representative = claim.handle.and(Some(claim.inode));
     DirectoryEntry { name, hash, inode: claim.get_handle(), representative, kind: claim.kind }
 }

@@ -15,7 +15,7 @@ mod source_files;
 pub(crate) mod tokens;
 mod union_conflicts;
 
-pub(crate) use listing::Listings;
+pub(crate) use listing::{Listings, combine_rows, describe_entry};
 use pandofs_protocol::cache::{LeasedValue, get_inode_key};
 use pandofs_protocol::{
     Call, DirectoryPage, Error, Inode, ListDirectory, NameHash, Reply, Response, is_directory_inode,
@@ -24,6 +24,7 @@ use pandofs_store::{ReadView, SessionId, StoreError};
 use pandofs_transport::ShardId;
 pub(crate) use partitions::PartitionReads;
 pub(crate) use peer::PeerRequest;
+pub(crate) use source_files::read_xattrs;
 
 use self::leased::LeaseReader;
 use self::point::PointReader;
@@ -86,6 +87,7 @@ impl NamespaceService {
                 let renewal = Box::pin(self.store.reads.poll_lease(shard, *poll)).await?;
                 Ok(Reply::Lease { renewal, is_root_trusted: user.is_root_trusted })
             }
+            Call::Snapshot(call) => Box::pin(self.serve_snapshot_call(shard, user, call)).await,
             Call::Peer { payload, .. } => Ok(Reply::Peer(Box::pin(self.serve_peer(shard, payload)).await?)),
             _ => {
                 let state = &self.state;

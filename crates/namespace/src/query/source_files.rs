@@ -78,7 +78,7 @@ impl PointReader<'_, '_> {
     }
 }
 
-fn read_xattrs(user: &User, kind: FileKind, attributes: &Attributes) -> Result<Xattrs, Error> {
+pub(crate) fn read_xattrs(user: &User, kind: FileKind, attributes: &Attributes) -> Result<Xattrs, Error> {
     let names = list_xattr_names(user, attributes).into_iter();
     names.map(|name| get_xattr(user, kind, attributes, &name).map(|value| (name, value))).collect()
 }

@@ -25,6 +25,7 @@ mod site;
 mod snapshot;
 mod status;
 mod sync;
+mod user_snapshots;
 
 use anyhow::Result;
 use clap::Subcommand;

@@ -10,12 +10,15 @@ use pandofs_namespace::release_recovery_window;
 use pandofs_runtime_host::{Identity, run_with_router};
 use serde_json::json;
 
+use super::user_snapshots::UserSnapshotCommand;
 use crate::arguments::{ClusterArgument, parse_seconds};
 use crate::output::{print_json, print_line};
 
-/// Manage the earlier states that a site retains
+/// Take, list and delete snapshots, and restore files from them
 #[derive(Subcommand)]
 pub enum SnapshotCommand {
+    #[command(flatten)]
+    User(UserSnapshotCommand),
     Release(ReleaseCommand),
 }
 
@@ -45,6 +48,7 @@ pub struct ReleaseCommand {
 impl SnapshotCommand {
     pub fn run(self) -> Result<()> {
         match self {
+            Self::User(command) => command.run(),
             Self::Release(command) => command.run(),
         }
     }

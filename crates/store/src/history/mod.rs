@@ -4,6 +4,7 @@
 //! timestamps they need. The topology leader advances the *horizon*, from which on all history is kept, and logs it on every
 //! shard together with the owners' timestamps. The engine then drops the other history rows.
 
+pub(crate) mod catalog;
 mod horizon;
 mod owners;
 mod reads;

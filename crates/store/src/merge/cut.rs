@@ -17,6 +17,7 @@ pub(crate) struct Cut {
     pub marker_origins: Vec<SiteId>,
     /// Those on which step 0 runs.
     pub shards: Vec<ShardId>,
+    pub snapshot_events: Vec<crate::SnapshotEvent>,
 }
 
 impl Cut {
@@ -33,6 +34,7 @@ pub(crate) struct MergeRecord {
     pub dependencies: VersionVector,
     /// Whether a `sync` waits for the state at `timestamp`.
     pub is_marker: bool,
+    pub snapshot_event: Option<crate::SnapshotEvent>,
 }
 
 /// The greatest causally closed vector within `limits`. `records` are the merge records that are not yet merged.
@@ -63,7 +65,8 @@ mod tests {
     }
 
     fn create_record(origin: u16, timestamp: u64, dependencies: [u64; 4]) -> MergeRecord {
-        MergeRecord { origin: SiteId(origin), timestamp, dependencies: create_vector(dependencies), is_marker: false }
+        let (origin, dependencies) = (SiteId(origin), create_vector(dependencies));
+        MergeRecord { origin, timestamp, dependencies, is_marker: false, snapshot_event: None }
     }
 
     #[test]

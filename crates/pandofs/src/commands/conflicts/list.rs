@@ -7,14 +7,13 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result};
 use clap::Args;
 use nix::unistd::User;
-use pandofs_client::{Client, Conflict, ConflictKind, Credentials, FileKind, FileTime};
+use pandofs_client::{Client, Conflict, ConflictKind, Credentials, FileKind};
 use pandofs_runtime_host::{Identity, run_with_router};
 use serde::Serialize;
-use time::OffsetDateTime;
 
 use crate::arguments::load_cluster;
 use crate::mounted_path::MountedPath;
-use crate::output::{escape_path, print_json, print_line};
+use crate::output::{escape_path, format_time, print_json, print_line};
 
 /// List the conflicts of a subtree, in path order
 #[derive(Args)]
@@ -169,10 +168,4 @@ fn describe_conflict(conflict: &Conflict) -> String {
              out of a private directory. It has only the permissions that both allow. Run chmod to change them."
         ),
     }
-}
-
-/// RFC 3339, in UTC.
-fn format_time(time: FileTime) -> String {
-    let Ok(time) = OffsetDateTime::from_unix_timestamp(time.seconds) else { return "unknown".into() };
-    format!("{}T{:02}:{:02}:{:02}Z", time.date(), time.hour(), time.minute(), time.second())
 }

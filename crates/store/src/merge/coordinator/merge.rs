@@ -11,6 +11,7 @@ use pandofs_transport::{ShardId, SiteId};
 use super::Coordinator;
 use super::poller::Poll;
 use super::running_job::RunningJob;
+use crate::history::catalog::{SnapshotEvent, end_cut_at_snapshot};
 use crate::merge::cut::{Cut, MergeRecord, choose_cut};
 use crate::merge::job::JobTotals;
 use crate::shard::rows::MergeState;
@@ -60,7 +61,10 @@ impl Coordinator {
         let records = self.read_merge_records(after, &limits);
         let markers = self.find_next_markers(&records);
         let ends = limits.iterate().map(|(origin, limit)| (origin, markers.get(&origin).copied().unwrap_or(limit)));
-        let through = choose_cut(self.merges.shards.site, ends.collect(), &records);
+        let mut through = choose_cut(self.merges.shards.site, ends.collect(), &records);
+        let events =
+            records.iter().filter_map(|each| Some((each.origin, each.timestamp, each.snapshot_event.as_ref()?)));
+        let snapshot_events = end_cut_at_snapshot(events, after, &mut through);
         let reached_markers = markers.into_iter().filter(|&(origin, marker)| through.get(origin) == marker);
         let is_included = |&(origin, first): &(_, u64)| first <= through.get(origin);
         let shards = self.merges.shards.router.layout.list_shards().zip(&poll.reports);
@@ -73,6 +77,7 @@ impl Coordinator {
             mergeable: poll.find_minimum(|report| &report.mergeable),
             byte_limit: poll.cut_bytes,
             through,
+            snapshot_events,
             limits,
         }
     }
@@ -95,6 +100,7 @@ impl Coordinator {
         let state = MergeState { merged: cut.through.clone(), ..state };
         self.poller.directive.borrow_mut().cut_start = cut.through.clone();
         let mut job = self.start_job(JobKind::Merge, cut.shards.clone(), state).await?;
+        job.snapshot_events.clone_from(&cut.snapshot_events);
         job.description.has_backlog = cut.is_partial();
         job.point_changes.marker_origins.clone_from(&cut.marker_origins);
         job.run_step().await;
@@ -141,8 +147,9 @@ impl Coordinator {
             let interval = (merged.get(origin), limit);
             let (items, _) = unmerged.read_items(&self.leader.table, origin, interval, usize::MAX);
             records.extend(items.filter(|item| item.is_merge_record).map(|item| {
-                let (dependencies, is_marker) = item.decode_merge_record();
-                MergeRecord { origin, timestamp: item.timestamp, dependencies, is_marker }
+                let ((dependencies, is_marker), snapshot_event) =
+                    (item.decode_merge_record(), SnapshotEvent::from_item(item));
+                MergeRecord { origin, timestamp: item.timestamp, dependencies, is_marker, snapshot_event }
             }));
         }
         records

@@ -48,6 +48,7 @@ pub(super) struct RunningJob {
     pub point_changes: PointChanges,
     state: MergeState,
     step_timeout: Duration,
+    pub snapshot_events: Vec<crate::SnapshotEvent>,
     has_steps: bool,
     tokens: BTreeMap<ShardId, Token>,
     /// For each step that has not started.
@@ -86,6 +87,7 @@ impl Coordinator {
             point_changes: self.take_point_changes(),
             state,
             step_timeout: self.step_timeout,
+            snapshot_events: Vec::new(),
             has_steps: !shards.is_empty(),
             tokens,
             mailboxes: [(0, shards.into_iter().map(|shard| (shard, Vec::new())).collect())].into(),
@@ -258,6 +260,7 @@ impl RunningJob {
         let mut state = self.state.clone();
         let mut writes = self.point_changes.create_writes(&self.merges.shards, &mut state, call_counts, timestamp);
         writes.push(Write::Put { key: MERGE_STATE_KEY, value: &encode(&state) });
+        self.snapshot_events.iter().for_each(|event| event.append_writes(timestamp, merged, &mut writes));
         let mut branches: Vec<_> =
             self.tokens.iter().map(|(&shard, &token)| (shard, token, Effects::default())).collect();
         branches[ShardId::TOPOLOGY.to_index()].2 = Effects { writes, items, ..Effects::default() };

@@ -1,0 +1,107 @@
+//! Snapshots: their management, reads of their files, and the comparison and restoration of trees.
+
+mod diff;
+mod restore;
+mod tree;
+
+use std::time::Duration;
+
+use bytes::Bytes;
+pub use diff::{ChangeKind, TreeChange};
+use pandofs_chunks::{FileEditor, Manifest};
+use pandofs_client::{Error, expect_reply};
+use pandofs_protocol::{
+    AccessMask, Attributes, Call, Inode, NameHash, Reply, Snapshot, SnapshotCall, SnapshotInode, SnapshotPage,
+    SourceFile,
+};
+pub use restore::CopyReport;
+pub use tree::TreeFile;
+
+use crate::AdminClient;
+
+/// A file or directory in a snapshot.
+#[derive(Clone, Copy, Debug)]
+pub struct SnapshotFile {
+    pub reference: SnapshotInode,
+    pub attributes: Attributes,
+}
+
+/// The data of a regular file in a snapshot.
+pub struct SnapshotContent(FileEditor);
+
+impl SnapshotContent {
+    /// Reads `length` bytes at `offset`, or fewer at the end of the file.
+    pub async fn read_range(&self, offset: u64, length: usize) -> Result<Bytes, Error> {
+        Ok(self.0.read_range(offset, length).await?)
+    }
+
+    /// The first hole or data from `offset` on, as for `lseek`.
+    pub async fn find_offset(&self, offset: u64, is_hole: bool) -> Result<Option<u64>, Error> {
+        let (found, size) = (self.0.find_offset(offset, is_hole).await?, self.0.get_size());
+        Ok((offset < size && (is_hole || found < size)).then_some(found))
+    }
+}
+
+impl AdminClient {
+    async fn send_snapshot_call(&self, call: SnapshotCall) -> Result<Reply, Error> {
+        self.send_call(Call::Snapshot(call)).await
+    }
+
+    /// Takes a snapshot of everything that is saved at this site. Other sites take theirs when they have merged that much.
+    pub async fn create_snapshot(&self, name: &str, lifetime: Option<Duration>) -> Result<Snapshot, Error> {
+        let call = SnapshotCall::Create { id: self.get_runtime().generate_random(), name: name.into(), lifetime };
+        expect_reply!(self.send_snapshot_call(call).await?, Snapshots)?.pop().ok_or(Error::UnexpectedReply)
+    }
+
+    /// Oldest first.
+    pub async fn list_snapshots(&self) -> Result<Vec<Snapshot>, Error> {
+        expect_reply!(self.send_snapshot_call(SnapshotCall::List).await?, Snapshots)
+    }
+
+    pub async fn delete_snapshot(&self, snapshot: &Snapshot) -> Result<(), Error> {
+        self.send_snapshot_call(SnapshotCall::Delete { id: snapshot.definition.id }).await.map(drop)
+    }
+
+    /// The state of the live `directory` in `snapshot`.
+    pub async fn enter_snapshot(&self, snapshot: &Snapshot, directory: Inode) -> Result<SnapshotFile, Error> {
+        self.resolve_snapshot_file(SnapshotCall::Enter { directory, timestamp: snapshot.timestamp }).await
+    }
+
+    pub async fn look_up_in_snapshot(&self, parent: &SnapshotFile, name: Bytes) -> Result<SnapshotFile, Error> {
+        self.resolve_snapshot_file(SnapshotCall::Lookup {
+            parent: parent.reference,
+            is_split: parent.attributes.is_split,
+            name,
+        })
+        .await
+    }
+
+    async fn resolve_snapshot_file(&self, call: SnapshotCall) -> Result<SnapshotFile, Error> {
+        let reference = expect_reply!(self.send_snapshot_call(call).await?, SnapshotInode)?;
+        Ok(SnapshotFile {
+            reference,
+            attributes: self.read_snapshot_file(reference, AccessMask::NONE).await?.attributes,
+        })
+    }
+
+    pub async fn list_snapshot_page(&self, directory: &SnapshotFile, cursor: NameHash) -> Result<SnapshotPage, Error> {
+        let call = SnapshotCall::ListDirectory {
+            directory: directory.reference,
+            is_split: directory.attributes.is_split,
+            cursor,
+        };
+        expect_reply!(self.send_snapshot_call(call).await?, SnapshotPage)
+    }
+
+    /// See [`SnapshotCall::ReadFiles`].
+    pub async fn read_snapshot_file(&self, reference: SnapshotInode, mask: AccessMask) -> Result<SourceFile, Error> {
+        let reply = self.send_snapshot_call(SnapshotCall::ReadFiles { files: vec![reference], mask }).await?;
+        Ok(expect_reply!(reply, SourceFiles)?.pop().ok_or(Error::UnexpectedReply)??)
+    }
+
+    /// `mask` is the permission to read or to execute.
+    pub async fn open_snapshot_file(&self, file: &SnapshotFile, mask: AccessMask) -> Result<SnapshotContent, Error> {
+        let manifest = Manifest::decode(self.read_snapshot_file(file.reference, mask).await?.content)?;
+        Ok(SnapshotContent(FileEditor::new(self.get_chunk_client().clone(), manifest)))
+    }
+}

@@ -1,0 +1,175 @@
+//! Reads the live tree and that of a snapshot in the same way, a whole directory at a time.
+
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+use pandofs_client::{Error, NamespaceError, expect_reply};
+use pandofs_protocol::{
+    AccessMask, Attributes, Call, FileKind, Inode, MAX_BATCH_FILE_COUNT, NameHash, ShardMap, Snapshot, SnapshotCall,
+    SnapshotInode, SourceFile, Xattrs,
+};
+
+use super::SnapshotFile;
+use crate::AdminClient;
+
+/// The directories that a traversal reads at once.
+pub(super) const DIRECTORY_CONCURRENCY: usize = 16;
+
+#[derive(Clone, Copy, Debug)]
+enum FileId {
+    Live(Inode),
+    Snapshot(SnapshotInode),
+}
+
+impl FileId {
+    fn get_inode(self) -> Inode {
+        let (Self::Live(inode) | Self::Snapshot(SnapshotInode { inode, .. })) = self;
+        inode
+    }
+}
+
+/// A file or directory that is live or in a snapshot.
+#[derive(Clone, Debug)]
+pub struct TreeFile {
+    id: FileId,
+    pub attributes: Attributes,
+    /// As in [`SourceFile`]. `None` if the user may not read them.
+    pub(super) contents: Option<(Bytes, Xattrs)>,
+}
+
+impl TreeFile {
+    pub(super) fn is_directory(&self) -> bool {
+        self.attributes.kind == FileKind::Directory
+    }
+}
+
+/// `path` is relative, and empty for the directory that it is relative to.
+pub(super) fn join_path(path: &[u8], name: &Bytes) -> Bytes {
+    if path.is_empty() { name.clone() } else { [path, name].join(&b'/').into() }
+}
+
+/// A live file can be deleted at any time.
+fn ignore_deleted<T>(id: FileId, result: Result<T, Error>) -> Result<Option<T>, Error> {
+    match result {
+        Err(error) if error.is_not_found() && matches!(id, FileId::Live(_)) => Ok(None),
+        result => result.map(Some),
+    }
+}
+
+impl AdminClient {
+    /// The file whose path from the root has `names`, in `snapshot` or else in the live tree. It follows no symlink.
+    pub async fn find_tree_file(
+        &self,
+        snapshot: Option<&Snapshot>,
+        names: &[Bytes],
+    ) -> Result<Option<TreeFile>, Error> {
+        let find_file = async {
+            let Some(snapshot) = snapshot else {
+                let mut inode = Inode::ROOT;
+                for name in names {
+                    inode = expect_reply!(
+                        self.send_call(Call::Lookup { parent: inode, name: name.clone() }).await?,
+                        Entry
+                    )?
+                    .inode;
+                }
+                return self.read_live_file(inode).await;
+            };
+            let mut file = self.enter_snapshot(snapshot, Inode::ROOT).await?;
+            for name in names {
+                file = self.look_up_in_snapshot(&file, name.clone()).await?;
+            }
+            self.complete_file(
+                FileId::Snapshot(file.reference),
+                self.read_snapshot_file(file.reference, AccessMask::READ).await,
+            )
+            .await
+        };
+        match find_file.await {
+            Err(Error::Namespace(NamespaceError::NotFound | NamespaceError::NotDirectory)) => Ok(None),
+            result => result.map(Some),
+        }
+    }
+
+    pub(super) async fn read_live_file(&self, inode: Inode) -> Result<TreeFile, Error> {
+        self.complete_file(FileId::Live(inode), self.read_source_file(inode).await).await
+    }
+
+    /// `result` is that of reading the file `id`.
+    async fn complete_file(&self, id: FileId, result: Result<SourceFile, Error>) -> Result<TreeFile, Error> {
+        let attributes = match (result, id) {
+            (Ok(SourceFile { attributes, content, xattrs }), _) => {
+                return Ok(TreeFile { id, attributes, contents: Some((content, xattrs)) });
+            }
+            (Err(error), _) if error != Error::Namespace(NamespaceError::AccessDenied) => return Err(error),
+            (_, FileId::Snapshot(reference)) => self.read_snapshot_file(reference, AccessMask::NONE).await?.attributes,
+            (_, FileId::Live(inode)) => expect_reply!(
+                self.send_call(Call::GetAttributes { inode, combine_partitions: false }).await?,
+                Attributes
+            )?,
+        };
+        Ok(TreeFile { id, attributes, contents: None })
+    }
+
+    pub(super) async fn list_children(&self, directory: &TreeFile) -> Result<BTreeMap<Bytes, TreeFile>, Error> {
+        let (mut entries, mut children) = (self.list_child_ids(directory).await?, BTreeMap::new());
+        let shards = ShardMap::new(&self.get_router().layout);
+        let get_shard = |(_, id): &(Bytes, FileId)| shards.get_home_shard(id.get_inode());
+        entries.sort_by_key(get_shard);
+        for mut entries in entries.chunk_by(|left, right| get_shard(left) == get_shard(right)) {
+            while !entries.is_empty() {
+                let results =
+                    self.read_first_tree_files(entries.iter().take(MAX_BATCH_FILE_COUNT).map(|(_, id)| *id)).await?;
+                let batch = entries
+                    .split_off(..results.len())
+                    .filter(|batch| !batch.is_empty())
+                    .ok_or(Error::UnexpectedReply)?;
+                for ((name, id), result) in batch.iter().zip(results) {
+                    let file = ignore_deleted(*id, self.complete_file(*id, result.map_err(Error::from)).await)?;
+                    children.extend(file.map(|file| (name.clone(), file)));
+                }
+            }
+        }
+        Ok(children)
+    }
+
+    async fn list_child_ids(&self, directory: &TreeFile) -> Result<Vec<(Bytes, FileId)>, Error> {
+        let (mut entries, mut next_cursor) = (Vec::new(), Some(NameHash::START));
+        while let Some(cursor) = next_cursor {
+            next_cursor = match directory.id {
+                FileId::Live(inode) => {
+                    let page = ignore_deleted(directory.id, self.fetch_page(inode, cursor).await)?.unwrap_or_default();
+                    entries.extend(page.entries.into_iter().map(|entry| (entry.name, FileId::Live(entry.inode))));
+                    page.next_cursor
+                }
+                FileId::Snapshot(reference) => {
+                    let page = self
+                        .list_snapshot_page(&SnapshotFile { reference, attributes: directory.attributes }, cursor)
+                        .await?;
+                    entries.extend(
+                        page.entries.into_iter().map(|(entry, reference)| (entry.name, FileId::Snapshot(reference))),
+                    );
+                    page.next_cursor
+                }
+            };
+        }
+        Ok(entries)
+    }
+
+    /// All of `ids` are in one tree and on one shard.
+    async fn read_first_tree_files(
+        &self,
+        ids: impl Iterator<Item = FileId> + Clone,
+    ) -> Result<Vec<Result<SourceFile, NamespaceError>>, Error> {
+        let files = Vec::from_iter(
+            ids.clone().filter_map(|id| if let FileId::Snapshot(reference) = id { Some(reference) } else { None }),
+        );
+        if files.is_empty() {
+            return self.read_first_files(&Vec::from_iter(ids.map(FileId::get_inode))).await;
+        }
+        expect_reply!(
+            self.send_snapshot_call(SnapshotCall::ReadFiles { files, mask: AccessMask::READ }).await?,
+            SourceFiles
+        )
+    }
+}

@@ -1,0 +1,164 @@
+//! The control commands behind `pandofs snapshot`. A path is a list of names, relative to the directory of the command.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use pandofs_admin::{CopyReport, TreeChange};
+use pandofs_client::{Error, Inode, NamespaceError};
+use pandofs_progress::format_site_name;
+use pandofs_protocol::{Snapshot, SnapshotDefinition, find_snapshot};
+use serde::{Deserialize, Serialize};
+
+use crate::context::Context;
+
+/// That of the snapshot which a restoration takes first.
+const UNDO_LIFETIME: Duration = Duration::from_secs(24 * 3600);
+
+#[derive(Serialize, Deserialize)]
+pub enum SnapshotCommand {
+    Create {
+        name: String,
+        lifetime: Option<Duration>,
+    },
+    List,
+    Delete {
+        name: String,
+    },
+    /// Without `to`, it compares with the live tree.
+    Diff {
+        path: Vec<Bytes>,
+        from: String,
+        to: Option<String>,
+    },
+    Restore {
+        path: Vec<Bytes>,
+        from: String,
+        target: Vec<Bytes>,
+        deletes_others: bool,
+    },
+}
+
+#[derive(Serialize, Deserialize)]
+pub enum SnapshotOutput {
+    /// Those that were created, listed or deleted, with the names of their origins.
+    Snapshots(Vec<(SnapshotDefinition, String)>),
+    Changes {
+        changes: Vec<TreeChange>,
+        unreadable_paths: Vec<Bytes>,
+    },
+    Restored {
+        report: CopyReport,
+        undo_snapshot: Option<String>,
+    },
+}
+
+#[derive(Debug, thiserror::Error, Serialize, Deserialize)]
+pub enum SnapshotFailure {
+    #[error("there is no snapshot named {0:?} at this site; `pandofs snapshot list` shows the names")]
+    UnknownName(String),
+    #[error("a snapshot named {0:?} already exists")]
+    DuplicateName(String),
+    #[error("only root and the user who created the snapshot {0:?} may delete it")]
+    NotOwner(String),
+    #[error("the path does not exist in the snapshot {0:?}")]
+    MissingSource(String),
+    #[error("the parent directory of the target does not exist; create it, or restore it instead")]
+    MissingParent,
+    #[error("the mount is read-only")]
+    ReadOnlyMount,
+    #[error("{0}")]
+    Call(String),
+}
+
+impl From<Error> for SnapshotFailure {
+    fn from(error: Error) -> Self {
+        Self::Call(error.to_string())
+    }
+}
+
+impl Context {
+    pub(crate) async fn run_snapshot_command(
+        &self,
+        directory: Inode,
+        command: SnapshotCommand,
+    ) -> Result<SnapshotOutput, SnapshotFailure> {
+        let client = self.get_admin_client();
+        let snapshots = match command {
+            SnapshotCommand::List => self.fetch_snapshots().await?,
+            SnapshotCommand::Diff { path, from, to } => {
+                let (names, from) = (self.resolve_names(directory, path).await?, self.find_named_snapshot(from).await?);
+                let to = if let Some(name) = to { Some(self.find_named_snapshot(name).await?) } else { None };
+                let (old, new) = (
+                    client.find_tree_file(Some(&from), &names).await?,
+                    client.find_tree_file(to.as_ref(), &names).await?,
+                );
+                old.as_ref().or(new.as_ref()).ok_or(SnapshotFailure::MissingSource(from.definition.name))?;
+                let (changes, unreadable_paths) = client.diff_trees(old, new).await?;
+                return Ok(SnapshotOutput::Changes { changes, unreadable_paths });
+            }
+            _ if self.mount.flags.is_read_only => return Err(SnapshotFailure::ReadOnlyMount),
+            SnapshotCommand::Create { name, lifetime } => vec![self.take_snapshot(name, lifetime).await?],
+            SnapshotCommand::Delete { name } => {
+                let snapshot = self.find_named_snapshot(name.clone()).await?;
+                match client.delete_snapshot(&snapshot).await {
+                    Err(Error::Namespace(NamespaceError::NotPermitted)) => return Err(SnapshotFailure::NotOwner(name)),
+                    result => result?,
+                }
+                self.mount.snapshots.known_snapshots.take();
+                vec![snapshot]
+            }
+            SnapshotCommand::Restore { path, from, target, deletes_others } => {
+                let (names, from) = (self.resolve_names(directory, path).await?, self.find_named_snapshot(from).await?);
+                return self
+                    .restore_tree(&from, &names, &self.resolve_names(directory, target).await?, deletes_others)
+                    .await;
+            }
+        };
+        let site_names = self.client.get_router().layout.list_site_names();
+        let describe =
+            |Snapshot { definition, .. }| (definition.clone(), format_site_name(&site_names, definition.origin));
+        Ok(SnapshotOutput::Snapshots(snapshots.into_iter().map(describe).collect()))
+    }
+
+    /// A target that does not exist needs no snapshot to undo its restoration.
+    async fn restore_tree(
+        &self,
+        from: &Snapshot,
+        names: &[Bytes],
+        target: &[Bytes],
+        deletes_others: bool,
+    ) -> Result<SnapshotOutput, SnapshotFailure> {
+        let (client, mut undo_snapshot) = (self.get_admin_client(), None);
+        let source = client.find_tree_file(Some(from), names).await?;
+        let source = source.ok_or_else(|| SnapshotFailure::MissingSource(from.definition.name.clone()))?;
+        client
+            .find_tree_file(None, &target[..target.len().saturating_sub(1)])
+            .await?
+            .ok_or(SnapshotFailure::MissingParent)?;
+        if client.find_tree_file(None, target).await?.is_some() {
+            let name = format!("before-restore-{:08x}", client.get_runtime().generate_random() as u32);
+            undo_snapshot = Some(self.take_snapshot(name, Some(UNDO_LIFETIME)).await?.definition.name);
+        }
+        Ok(SnapshotOutput::Restored { report: client.copy_tree(source, target, deletes_others).await?, undo_snapshot })
+    }
+
+    /// The snapshot includes the unsaved edits of this mount.
+    async fn take_snapshot(&self, name: String, lifetime: Option<Duration>) -> Result<Snapshot, SnapshotFailure> {
+        self.client.commit_all().await?;
+        match self.get_admin_client().create_snapshot(&name, lifetime).await {
+            Err(Error::Namespace(NamespaceError::AlreadyExists)) => Err(SnapshotFailure::DuplicateName(name)),
+            result => Ok(result?),
+        }
+    }
+
+    async fn find_named_snapshot(&self, name: String) -> Result<Snapshot, SnapshotFailure> {
+        find_snapshot(&self.fetch_snapshots().await?, name.as_bytes())
+            .cloned()
+            .ok_or(SnapshotFailure::UnknownName(name))
+    }
+
+    /// The names from the root.
+    async fn resolve_names(&self, directory: Inode, path: Vec<Bytes>) -> Result<Vec<Bytes>, Error> {
+        Ok(self.client.get_path(directory).await?.into_iter().map(|component| component.name).chain(path).collect())
+    }
+}

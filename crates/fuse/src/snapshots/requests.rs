@@ -1,0 +1,199 @@
+//! Serves the kernel's requests on the nodes of snapshots.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use fuser::{Errno, FileAttr, FileHandle, FopenFlags, INodeNo, OpenFlags};
+use futures_util::future::join_all;
+use pandofs_admin::{AdminClient, SnapshotFile};
+use pandofs_client::{AccessMask, Attributes, Error, FileKind, NameHash, NamespaceError};
+use pandofs_protocol::{Snapshot, Xattrs, find_snapshot};
+use tokio::sync::Mutex;
+
+use super::nodes::{Listing, SnapshotNode, compute_inode_number};
+use crate::context::{Context, MountState};
+use crate::convert::{is_plain_read, to_file_attr, to_open_options};
+use crate::directories::ListingReply;
+use crate::errno::Failure;
+use crate::reply::{DeferredValue, Registration, Reply};
+use crate::timeouts::TimedAttributes;
+
+/// A snapshot that another mount has deleted stays readable for this long.
+const CATALOG_TIMEOUT: Duration = Duration::from_millis(100);
+/// More than fit in one reply of a page.
+const MAX_LISTED_ENTRY_COUNT: usize = 256;
+
+/// Takes entries with their inode numbers, and the offset of the first.
+pub(super) struct EntriesReply<R>(pub R);
+
+impl<R: ListingReply> Reply for EntriesReply<R> {
+    type Value = (Vec<(Bytes, u64, FileKind)>, u64);
+
+    fn send_result(mut self, result: Result<Self::Value, Failure>) {
+        let result = result.map(|(entries, offset)| {
+            let mut entries = entries.into_iter().zip(offset + 1..);
+            entries.any(|((name, number, kind), next_offset)| self.0.add_name(number, next_offset, kind, &name));
+        });
+        self.0.send_result(result);
+    }
+}
+
+fn create_attribute_reply(node: &SnapshotNode, number: u64) -> TimedAttributes {
+    let attributes = FileAttr { ino: INodeNo(number), ..to_file_attr(node.get_attributes()) };
+    TimedAttributes { attributes, attribute_timeout: Duration::ZERO, entry_timeout: Duration::ZERO }
+}
+
+impl MountState {
+    fn narrow_number(&self, number: u64) -> u64 {
+        self.kernel_cache.inode_numbers.narrow_number(number)
+    }
+}
+
+impl Context {
+    pub(super) fn get_admin_client(&self) -> AdminClient {
+        AdminClient::new(&self.client)
+    }
+
+    pub(super) async fn fetch_snapshots(&self) -> Result<Vec<Snapshot>, Error> {
+        let deadline = self.client.get_runtime().get_monotonic_time() + CATALOG_TIMEOUT;
+        let snapshots = self.get_admin_client().list_snapshots().await?;
+        self.mount.snapshots.known_snapshots.replace((snapshots.iter().map(|each| each.timestamp).collect(), deadline));
+        Ok(snapshots)
+    }
+
+    /// Fails with `ESTALE` if the snapshot of the node is deleted.
+    pub(super) async fn resolve_snapshot_node(&self, id: INodeNo) -> Result<SnapshotNode, Failure> {
+        let (known, (node, _)) = (&self.mount.snapshots.known_snapshots, self.mount.snapshots.get_node(id)?);
+        let SnapshotNode::File(file) = node else { return Ok(node) };
+        let is_known = || known.borrow().0.contains(&file.reference.timestamp);
+        if !is_known() || known.borrow().1 <= self.client.get_runtime().get_monotonic_time() {
+            self.fetch_snapshots().await?;
+        }
+        Ok(is_known().then_some(node).ok_or(Errno::ESTALE)?)
+    }
+
+    async fn resolve_snapshot_file(&self, id: INodeNo) -> Result<SnapshotFile, Failure> {
+        let SnapshotNode::File(file) = self.resolve_snapshot_node(id).await? else { return Err(Errno::EISDIR.into()) };
+        Ok(file)
+    }
+
+    fn create_snapshot_entry(self, parent: INodeNo, node: SnapshotNode) -> DeferredValue<TimedAttributes> {
+        Box::new(move || create_attribute_reply(&node, self.mount.snapshots.record_lookup(parent, node)))
+    }
+
+    /// Looks up `.snapshot`, which is `name`, in the live directory `parent`. A stored entry of that name wins.
+    pub(super) async fn look_up_index(
+        self,
+        parent: INodeNo,
+        name: Bytes,
+    ) -> Result<DeferredValue<TimedAttributes>, Failure> {
+        let directory = self.mount.get_inode(parent.0);
+        match self.client.lookup(directory, &name).await {
+            Ok(_) => return self.serve_lookup(parent, name).await,
+            Err(Error::Namespace(NamespaceError::NotFound)) => {}
+            Err(error) => return Err(error.into()),
+        }
+        let live = self.client.get_attributes(directory).await?;
+        // A link count of 1 tells `find` that the number of subdirectories is unknown.
+        Ok(self.create_snapshot_entry(
+            parent,
+            SnapshotNode::Index(Attributes { mode: live.mode | 0o555, link_count: 1, ..live }),
+        ))
+    }
+
+    pub(super) async fn look_up_snapshot_entry(
+        self,
+        parent: INodeNo,
+        name: Bytes,
+    ) -> Result<DeferredValue<TimedAttributes>, Failure> {
+        let file = match self.resolve_snapshot_node(parent).await? {
+            SnapshotNode::File(directory) => self.get_admin_client().look_up_in_snapshot(&directory, name).await?,
+            SnapshotNode::Index(live) => {
+                let snapshots = self.fetch_snapshots().await?;
+                self.get_admin_client()
+                    .enter_snapshot(find_snapshot(&snapshots, &name).ok_or(Errno::ENOENT)?, live.inode)
+                    .await?
+            }
+        };
+        Ok(self.create_snapshot_entry(parent, SnapshotNode::File(file)))
+    }
+
+    pub(super) async fn get_snapshot_attributes(self, id: INodeNo) -> Result<TimedAttributes, Failure> {
+        let node = self.resolve_snapshot_node(id).await?;
+        Ok(create_attribute_reply(&node, self.mount.narrow_number(node.get_inode_number())))
+    }
+
+    pub(super) async fn read_snapshot_symlink(self, id: INodeNo) -> Result<Bytes, Failure> {
+        let file = self.resolve_snapshot_file(id).await?;
+        Ok(self.get_admin_client().read_snapshot_file(file.reference, AccessMask::NONE).await?.content)
+    }
+
+    pub(super) async fn read_snapshot_xattrs(self, id: INodeNo) -> Result<Xattrs, Failure> {
+        let SnapshotNode::File(file) = self.resolve_snapshot_node(id).await? else { return Ok(Vec::new()) };
+        Ok(self.get_admin_client().read_snapshot_file(file.reference, AccessMask::READ).await?.xattrs)
+    }
+
+    pub(super) async fn open_snapshot_file(self, id: INodeNo, flags: OpenFlags) -> Result<Registration, Failure> {
+        is_plain_read(flags).then_some(()).ok_or(Errno::EROFS)?;
+        let file = self.resolve_snapshot_file(id).await?;
+        let content = self.get_admin_client().open_snapshot_file(&file, to_open_options(flags).access).await?;
+        Ok(Box::new(move || (self.mount.snapshots.files.insert(content), FopenFlags::FOPEN_KEEP_CACHE)))
+    }
+
+    pub(super) async fn open_snapshot_directory(self, id: INodeNo) -> Result<Registration, Failure> {
+        let (node, (_, parent)) = (self.resolve_snapshot_node(id).await?, self.mount.snapshots.get_node(id)?);
+        let parent_number = match self.mount.snapshots.get_node(parent) {
+            Ok((parent, _)) => parent.get_inode_number(),
+            Err(_) => node.get_attributes().get_inode_number(),
+        };
+        let entries = [(".", node.get_inode_number()), ("..", parent_number)]
+            .map(|(name, number)| (name.into(), number, FileKind::Directory));
+        let mut listing = Listing { entries: entries.into(), next_cursor: Some(NameHash::START) };
+        // The first page checks the permission.
+        self.extend_listing(node, &mut listing, NameHash::START).await?;
+        Ok(Box::new(move || (self.mount.snapshots.listings.insert(Mutex::new(listing)), FopenFlags::empty())))
+    }
+
+    pub(super) async fn read_snapshot_directory(
+        self,
+        id: INodeNo,
+        handle: FileHandle,
+        offset: u64,
+    ) -> Result<(Vec<(Bytes, u64, FileKind)>, u64), Failure> {
+        let (node, listing) = (self.resolve_snapshot_node(id).await?, self.mount.snapshots.listings.get(handle)?);
+        let mut listing = listing.lock().await;
+        while let Some(cursor) = listing.next_cursor.filter(|_| listing.entries.len() as u64 <= offset) {
+            self.extend_listing(node, &mut listing, cursor).await?;
+        }
+        let entries = listing.entries.iter().skip(offset as usize).take(MAX_LISTED_ENTRY_COUNT);
+        Ok((
+            entries.map(|(name, number, kind)| (name.clone(), self.mount.narrow_number(*number), *kind)).collect(),
+            offset,
+        ))
+    }
+
+    /// `.snapshot` lists the snapshots in which its parent exists and is reachable for the caller.
+    async fn extend_listing(&self, node: SnapshotNode, listing: &mut Listing, cursor: NameHash) -> Result<(), Error> {
+        let client = self.get_admin_client();
+        let SnapshotNode::File(directory) = node else {
+            let snapshots = self.fetch_snapshots().await?;
+            let results =
+                join_all(snapshots.iter().map(|each| client.enter_snapshot(each, node.get_attributes().inode))).await;
+            for (snapshot, result) in
+                snapshots.into_iter().zip(results).filter(|(_, result)| !matches!(result, Err(Error::Namespace(_))))
+            {
+                let number = SnapshotNode::File(result?).get_inode_number();
+                listing.entries.push((snapshot.definition.name.into(), number, FileKind::Directory));
+            }
+            listing.next_cursor = None;
+            return Ok(());
+        };
+        let page = client.list_snapshot_page(&directory, cursor).await?;
+        for (entry, reference) in page.entries {
+            let number = compute_inode_number(reference.timestamp, entry.get_inode_number());
+            listing.entries.push((entry.name, number, entry.kind));
+        }
+        listing.next_cursor = page.next_cursor;
+        Ok(())
+    }
+}

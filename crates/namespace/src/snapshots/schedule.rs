@@ -1,0 +1,106 @@
+//! Takes scheduled snapshots, and deletes those that have expired or take needed space. It runs on the topology leader.
+
+use std::collections::BTreeSet;
+use std::rc::Rc;
+use std::time::Duration;
+
+use pandofs_protocol::{Snapshot, SnapshotDefinition, SnapshotKind};
+use pandofs_store::{SnapshotEvent, Store, StoreError};
+use pandofs_transport::{ShardId, SiteId};
+use time::UtcDateTime;
+
+const CHECK_INTERVAL: Duration = Duration::from_secs(1);
+const MINUTE: u64 = 60_000_000_000;
+/// Periods in nanoseconds, shortest first. Of this many of the latest periods that have a snapshot, each keeps its first one.
+const TIERS: [(u64, usize); 4] =
+    [(5 * MINUTE, 12), (60 * MINUTE, 24), (24 * 60 * MINUTE, 7), (7 * 24 * 60 * MINUTE, 4)];
+
+pub(crate) async fn maintain_snapshots(store: Rc<Store>, has_schedule: bool) {
+    let runtime = &store.router.runtime;
+    loop {
+        runtime.sleep(CHECK_INTERVAL).await;
+        let choose_event = |snapshots: Vec<Snapshot>| {
+            let (now, is_full) = (runtime.get_wall_time(), store.shards.is_out_of_space(ShardId::TOPOLOGY));
+            let expired = find_expired(&snapshots, now).or(list_scheduled(&snapshots).next().filter(|_| is_full));
+            let create = || create_due_snapshot(&snapshots, store.site, now).filter(|_| has_schedule && !is_full);
+            expired.cloned().map(SnapshotEvent::Delete).or_else(|| create().map(SnapshotEvent::Create))
+        };
+        if store.shards.is_leading(ShardId::TOPOLOGY) && choose_event(store.shards.list_snapshots()).is_some() {
+            // The next check repeats a failed change.
+            let _ = store.change_snapshots(choose_event).await;
+        }
+    }
+}
+
+/// For a site whose disks are filling, deletes the oldest scheduled snapshot, or with `is_full` the older half.
+pub(crate) async fn free_scheduled_snapshots(store: &Store, is_full: bool) -> Result<(), StoreError> {
+    let scheduled = Vec::from_iter(list_scheduled(&store.shards.list_snapshots()).cloned());
+    for definition in scheduled.iter().take(if is_full { scheduled.len().div_ceil(2) } else { 1 }) {
+        tracing::warn!("deleting the scheduled snapshot {} to free disk space", definition.name);
+        store.change_snapshots(|_| Some(SnapshotEvent::Delete(definition.clone()))).await?;
+    }
+    Ok(())
+}
+
+fn list_scheduled(snapshots: &[Snapshot]) -> impl Iterator<Item = &SnapshotDefinition> {
+    snapshots.iter().map(|snapshot| &snapshot.definition).filter(|each| each.kind == SnapshotKind::Scheduled)
+}
+
+/// `snapshots` are oldest first. Scheduled ones expire by count, so neither an outage nor a step of the clock deletes them all.
+fn find_expired(snapshots: &[Snapshot], now: u64) -> Option<&SnapshotDefinition> {
+    let (scheduled, mut kept_ids) = (Vec::from_iter(list_scheduled(snapshots)), BTreeSet::new());
+    for (period, period_count) in TIERS {
+        let periods = scheduled.chunk_by(|left, right| left.created_at / period == right.created_at / period);
+        kept_ids.extend(periods.rev().take(period_count).map(|members| members[0].id));
+    }
+    snapshots.iter().map(|snapshot| &snapshot.definition).find(|definition| match definition.kind {
+        SnapshotKind::Manual => definition.expires_at.is_some_and(|expires_at| expires_at <= now),
+        SnapshotKind::Scheduled => !kept_ids.contains(&definition.id),
+    })
+}
+
+/// Its name is the start of the current period, so that all sites use the same one.
+fn create_due_snapshot(snapshots: &[Snapshot], origin: SiteId, now: u64) -> Option<SnapshotDefinition> {
+    let id = now - now % TIERS[0].0;
+    if list_scheduled(snapshots).any(|definition| definition.id == id) {
+        return None;
+    }
+    let start = UtcDateTime::from_unix_timestamp_nanos(id.into()).ok()?;
+    let (year, month, day) = start.to_calendar_date();
+    let name = format!("{year}-{:02}-{day:02}T{:02}{:02}Z", u8::from(month), start.hour(), start.minute());
+    Some(SnapshotDefinition {
+        id,
+        name,
+        kind: SnapshotKind::Scheduled,
+        origin,
+        owner_uid: 0,
+        created_at: now,
+        expires_at: None,
+    })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn schedule_keeps_the_first_snapshot_of_each_recent_period() {
+        let mut snapshots = Vec::new();
+        // From 1970-01-01 to 1970-02-25, 23:56, which is the last day of the eighth week.
+        for now in (0..8 * 7 * 24 * 12).map(|index| (5 * index + 1) * MINUTE) {
+            let definition = create_due_snapshot(&snapshots, SiteId(0), now).unwrap();
+            snapshots.push(Snapshot { definition, timestamp: now });
+            assert_eq!(create_due_snapshot(&snapshots, SiteId(0), now + 3 * MINUTE), None);
+            while let Some(id) = find_expired(&snapshots, now).map(|definition| definition.id) {
+                snapshots.retain(|snapshot| snapshot.definition.id != id);
+            }
+        }
+        let names = Vec::from_iter(snapshots.iter().map(|snapshot| &snapshot.definition.name[..]));
+        // Each tier shares one snapshot with the next.
+        assert_eq!(names.len(), 12 + 24 + 7 + 4 - 3);
+        assert_eq!(
+            [names[0], names[4], names[10], names[43]],
+            ["1970-01-29T0000Z", "1970-02-20T0000Z", "1970-02-25T0100Z", "1970-02-25T2355Z"]
+        );
+    }
+}

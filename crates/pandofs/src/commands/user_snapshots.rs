@@ -1,0 +1,282 @@
+//! The commands of `pandofs snapshot` that run on a mount, with the permissions of their user.
+
+use std::fs::File;
+use std::os::unix::ffi::OsStrExt;
+use std::os::unix::fs::MetadataExt;
+use std::path::{Component, Path, PathBuf};
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail, ensure};
+use clap::{Args, Subcommand};
+use indicatif::HumanBytes;
+use nix::unistd::{Uid, User};
+use pandofs_admin::{CopyReport, TreeChange};
+use pandofs_client::FileTime;
+use pandofs_dev::UsageError;
+use pandofs_fuse::{SnapshotCommand, SnapshotOutput};
+use pandofs_protocol::{MAX_SNAPSHOT_NAME_BYTES, SnapshotDefinition, SnapshotKind, validate_snapshot_name};
+use serde::Serialize;
+use serde_json::json;
+
+use crate::mounted_path::{MountedPath, to_path};
+use crate::output::{escape_path, format_table, format_time, print_json, print_line};
+
+#[derive(Subcommand)]
+pub enum UserSnapshotCommand {
+    /// Take a snapshot of the whole tree, which each directory then shows as .snapshot/NAME
+    Create {
+        #[arg(value_parser = parse_name)]
+        name: String,
+        /// When to delete the snapshot: a number with the unit s, m, h, d or w, or `never`
+        #[arg(long, value_name = "DURATION", default_value = "7d", value_parser = parse_lifetime)]
+        expires: Lifetime,
+        #[command(flatten)]
+        mount: MountArguments,
+    },
+    /// List the snapshots of a mount's site, oldest first
+    List(MountArguments),
+    /// Delete a snapshot. A manual one is deleted at all sites
+    Delete {
+        name: String,
+        #[command(flatten)]
+        mount: MountArguments,
+    },
+    /// List what has changed in a file or tree since a snapshot
+    Diff {
+        path: PathBuf,
+        /// The earlier snapshot
+        from: String,
+        /// The later snapshot [default: the live tree]
+        to: Option<String>,
+        /// Print the result as JSON
+        #[arg(long)]
+        json: bool,
+    },
+    /// Bring back a file or tree from a snapshot, also a deleted one, without copying its data
+    ///
+    /// If the target exists, the command first takes a snapshot from which you can undo it for one day. It is not atomic, and can be
+    /// repeated after an interruption.
+    #[command(after_help = "Example:\n  pandofs snapshot restore /mnt/pandofs/project --from before-cleanup")]
+    Restore {
+        /// The path that the file or tree had in the snapshot
+        path: PathBuf,
+        /// The snapshot
+        #[arg(long, value_name = "NAME")]
+        from: String,
+        /// Restore it under this path on the same mount instead
+        #[arg(long, value_name = "PATH")]
+        to: Option<PathBuf>,
+        /// Also delete the names that the snapshot does not have
+        #[arg(long)]
+        delete: bool,
+        /// Print the result as JSON
+        #[arg(long)]
+        json: bool,
+    },
+}
+
+#[derive(Args)]
+pub struct MountArguments {
+    /// Any path on a mount
+    #[arg(default_value = ".")]
+    path: PathBuf,
+    /// Print the result as JSON
+    #[arg(long)]
+    json: bool,
+}
+
+#[derive(Clone)]
+pub struct Lifetime(Option<Duration>);
+
+fn parse_name(text: &str) -> Result<String, String> {
+    validate_snapshot_name(text).map(|()| text.into()).map_err(|_| {
+        format!("expected 1 to {MAX_SNAPSHOT_NAME_BYTES} bytes other than `.` and `..`, without `/`, control characters, and leading or trailing spaces")
+    })
+}
+
+fn parse_lifetime(text: &str) -> Result<Lifetime, String> {
+    let text = text.trim().to_lowercase();
+    let parse_with_unit = |(unit, unit_seconds): (char, u64)| {
+        let count = text.strip_suffix(unit)?.trim().parse::<u32>().ok().filter(|&count| count > 0)?;
+        Some(Duration::from_secs(u64::from(count) * unit_seconds))
+    };
+    let lifetime =
+        [('s', 1), ('m', 60), ('h', 3600), ('d', 86_400), ('w', 604_800)].into_iter().find_map(parse_with_unit);
+    let is_valid = lifetime.is_some() || text == "never";
+    is_valid
+        .then_some(Lifetime(lifetime))
+        .ok_or("expected a positive integer with the unit s, m, h, d or w, or `never`".into())
+}
+
+/// A path that need not exist, below the highest directory of its mount that the user can open.
+struct TreePath {
+    top: MountedPath,
+    /// Absolute. Only its last component can be a symbolic link.
+    path: PathBuf,
+}
+
+impl TreePath {
+    fn resolve(argument: &Path) -> Result<Self> {
+        let absolute = std::path::absolute(argument)
+            .map_err(|error| UsageError(format!("PATH {argument:?} is invalid: {error}")))?;
+        let is_directory = absolute.symlink_metadata().is_ok_and(|metadata| metadata.is_dir());
+        let existing = absolute
+            .ancestors()
+            .skip(usize::from(!is_directory))
+            .find(|path| path.is_dir())
+            .context("no ancestor is accessible")?;
+        let (directory, rest) = (existing.canonicalize()?, absolute.strip_prefix(existing)?);
+        if rest.components().any(|component| component == Component::ParentDir) {
+            return Err(UsageError(format!("PATH {argument:?} has `..` after a directory that does not exist")).into());
+        }
+        let device = directory.metadata()?.dev();
+        let ancestors =
+            directory.ancestors().take_while(|path| path.metadata().is_ok_and(|metadata| metadata.dev() == device));
+        let top = ancestors.filter(|path| File::open(path).is_ok()).last().unwrap_or(&directory);
+        let (mut top, path) = (MountedPath::open(top)?, PathBuf::from_iter(directory.iter().chain(rest)));
+        // Errors name the argument.
+        top.path.clone_from(&path);
+        Ok(Self { top, path })
+    }
+
+    fn list_names<T: From<Vec<u8>>>(&self, path: &Path) -> Result<Vec<T>> {
+        let relative = path.strip_prefix(&self.top.directory);
+        let relative =
+            relative.map_err(|_| UsageError(format!("{path:?} is not on the same mount as {:?}", self.path)))?;
+        Ok(relative.iter().map(|name| name.as_bytes().to_vec().into()).collect())
+    }
+
+    fn run_command(&self, command: SnapshotCommand) -> Result<SnapshotOutput> {
+        Ok(self.top.query_mount(|control| control.run_snapshot_command(command))??)
+    }
+}
+
+#[derive(Serialize)]
+struct SnapshotRow {
+    name: String,
+    kind: &'static str,
+    site: String,
+    time: String,
+    owner: String,
+    expires: Option<String>,
+}
+
+impl SnapshotRow {
+    fn new((definition, site): (SnapshotDefinition, String)) -> Self {
+        let format_nanoseconds = |time| format_time(FileTime::from_nanoseconds(time));
+        let user = User::from_uid(Uid::from_raw(definition.owner_uid)).ok().flatten();
+        Self {
+            name: definition.name,
+            kind: if definition.kind == SnapshotKind::Manual { "manual" } else { "scheduled" },
+            site,
+            time: format_nanoseconds(definition.created_at),
+            owner: user.map_or(definition.owner_uid.to_string(), |user| user.name),
+            expires: definition.expires_at.map(format_nanoseconds),
+        }
+    }
+}
+
+impl MountArguments {
+    fn query_snapshots(&self, command: SnapshotCommand) -> Result<Vec<SnapshotRow>> {
+        let SnapshotOutput::Snapshots(snapshots) = TreePath::resolve(&self.path)?.run_command(command)? else {
+            bail!("the mount has not returned snapshots")
+        };
+        Ok(snapshots.into_iter().map(SnapshotRow::new).collect())
+    }
+
+    fn change_snapshot(&self, command: SnapshotCommand, describe: impl FnOnce(SnapshotRow) -> String) -> Result<()> {
+        let row = self.query_snapshots(command)?.pop().context("the mount has not returned the snapshot")?;
+        if self.json { print_json(&row) } else { print_line(describe(row)) }
+    }
+}
+
+impl UserSnapshotCommand {
+    pub fn run(self) -> Result<()> {
+        match self {
+            Self::Create { name, expires: Lifetime(lifetime), mount } => {
+                mount.change_snapshot(SnapshotCommand::Create { name, lifetime }, |row| {
+                    let expiry = row.expires.map_or("never expires".into(), |time| format!("expires at {time}"));
+                    format!("Created the snapshot {}, which {expiry}.", row.name)
+                })
+            }
+            Self::Delete { name, mount } => mount
+                .change_snapshot(SnapshotCommand::Delete { name }, |row| format!("Deleted the snapshot {}.", row.name)),
+            Self::List(mount) if mount.json => print_json(&mount.query_snapshots(SnapshotCommand::List)?),
+            Self::List(mount) => {
+                let format_row = |row: SnapshotRow| {
+                    [row.name, row.kind.into(), row.site, row.time, row.owner, row.expires.unwrap_or("-".into())]
+                };
+                let rows = mount.query_snapshots(SnapshotCommand::List)?.into_iter().map(format_row);
+                print_line(format_table(["NAME", "KIND", "SITE", "TIME", "OWNER", "EXPIRES"], rows))
+            }
+            Self::Diff { path, from, to, json } => {
+                let tree = TreePath::resolve(&path)?;
+                let output = tree.run_command(SnapshotCommand::Diff { path: tree.list_names(&tree.path)?, from, to });
+                print_output(&tree.path, output.with_context(|| format!("cannot compare {:?}", tree.path))?, json)
+            }
+            Self::Restore { path, from, to, delete: deletes_others, json } => {
+                let (tree, target_path) =
+                    (TreePath::resolve(&path)?, TreePath::resolve(to.as_ref().unwrap_or(&path))?.path);
+                let (path, target) = (tree.list_names(&tree.path)?, tree.list_names(&target_path)?);
+                let output = tree.run_command(SnapshotCommand::Restore { path, from, target, deletes_others });
+                let parent = target_path.parent().filter(|_| target_path != tree.top.directory).unwrap_or(&target_path);
+                print_output(parent, output.with_context(|| format!("cannot restore {:?}", tree.path))?, json)
+            }
+        }
+    }
+}
+
+/// The paths of `output` are relative to `base`.
+fn print_output(base: &Path, output: SnapshotOutput, is_json: bool) -> Result<()> {
+    let get_path = |relative: &[u8]| PathBuf::from_iter(base.iter().chain(to_path(relative)));
+    match output {
+        SnapshotOutput::Snapshots(_) => bail!("the mount has returned snapshots instead of paths"),
+        SnapshotOutput::Changes { changes, unreadable_paths } => {
+            print_changes(&changes, get_path, is_json)?;
+            let paths = Vec::from_iter(unreadable_paths.iter().map(|path| get_path(path)));
+            ensure!(paths.is_empty(), "permission denied, so these directories were not compared: {paths:?}");
+        }
+        SnapshotOutput::Restored { report: CopyReport { file_count, byte_count, failures }, undo_snapshot } => {
+            if is_json {
+                let failures = Vec::from_iter(
+                    failures
+                        .iter()
+                        .map(|(path, error)| json!({ "path": get_path(path).to_string_lossy(), "error": error })),
+                );
+                print_json(
+                    &json!({ "file_count": file_count, "byte_count": byte_count, "undo_snapshot": undo_snapshot, "failures": failures }),
+                )?;
+            } else {
+                failures.iter().try_for_each(|(path, error)| {
+                    print_line(format!("{}: {error}", escape_path(get_path(path).as_os_str().as_bytes())))
+                })?;
+                let undo_hint = undo_snapshot.map(|name| format!(" The snapshot {name} has the previous state."));
+                print_line(format!(
+                    "Restored {file_count} files with {}.{}",
+                    HumanBytes(byte_count),
+                    undo_hint.unwrap_or_default()
+                ))?;
+            }
+            ensure!(failures.is_empty(), "{} paths were not restored", failures.len());
+        }
+    }
+    Ok(())
+}
+
+fn print_changes(changes: &[TreeChange], get_path: impl Fn(&[u8]) -> PathBuf, is_json: bool) -> Result<()> {
+    if is_json {
+        let format_path = |path: &[u8]| get_path(path).to_string_lossy().into_owned();
+        let describe = |TreeChange { path, kind, old_path, size }: &TreeChange| json!({ "path": format_path(path), "change": kind, "old_path": old_path.as_deref().map(format_path), "size": size });
+        return print_json(&Vec::from_iter(changes.iter().map(describe)));
+    }
+    changes.iter().try_for_each(|TreeChange { path, kind, old_path, .. }| {
+        let source =
+            old_path.as_ref().map(|old_path| format!("{} -> ", escape_path(get_path(old_path).as_os_str().as_bytes())));
+        print_line(format!(
+            "{:<10}  {}{}",
+            format!("{kind:?}").to_lowercase(),
+            source.unwrap_or_default(),
+            escape_path(get_path(path).as_os_str().as_bytes())
+        ))
+    })
+}

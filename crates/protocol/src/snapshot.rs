@@ -1,0 +1,82 @@
+//! Calls that manage snapshots, and read the tree as of one.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use pandofs_transport::ShardId;
+use pandofs_types::{MAX_SNAPSHOT_NAME_BYTES, Snapshot};
+use serde::{Deserialize, Serialize};
+
+use crate::{AccessMask, DirectoryEntry, Error, Inode, NameHash, ShardMap};
+
+/// The name that leads from each directory to its snapshots. It is never listed.
+pub const SNAPSHOT_DIRECTORY_NAME: &str = ".snapshot";
+
+/// A file or directory in a snapshot.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct SnapshotInode {
+    /// [`Snapshot::timestamp`].
+    pub timestamp: u64,
+    pub inode: Inode,
+    /// Proves that the client has reached the inode through searchable directories.
+    pub token: u128,
+}
+
+/// Each variant names its [`crate::Reply`]. An access needs the permission both as of the snapshot, and in the latest state of
+/// the inode. `is_split` is the directory's attribute as of the snapshot.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum SnapshotCall {
+    /// `Snapshots`, with the new one. A repetition with the same random `id` has no further effect.
+    Create { id: u64, name: String, lifetime: Option<Duration> },
+    /// `Snapshots`, oldest first and with distinct names.
+    List,
+    /// `Done`, also if the snapshot does not exist. Needs its owner or root.
+    Delete { id: u64 },
+    /// `SnapshotInode`: the state of a live directory in a snapshot.
+    Enter { directory: Inode, timestamp: u64 },
+    /// `SnapshotInode`.
+    Lookup { parent: SnapshotInode, is_split: bool, name: Bytes },
+    /// `SnapshotPage`. `cursor` is [`NameHash::START`], or that of the previous page.
+    ListDirectory { directory: SnapshotInode, is_split: bool, cursor: NameHash },
+    /// `SourceFiles`, for the first of `files`, which have one home shard and timestamp. If `mask` is empty, the result has no
+    /// manifests and no extended attributes.
+    ReadFiles { files: Vec<SnapshotInode>, mask: AccessMask },
+}
+
+impl SnapshotCall {
+    pub(crate) fn get_shard(&self, shards: ShardMap) -> ShardId {
+        let get_entry_shard =
+            |directory: &SnapshotInode, is_split: bool, hash: NameHash| match is_split && hash < NameHash::END {
+                true => shards.get_partition_shard(directory.inode, hash),
+                false => shards.get_home_shard(directory.inode),
+            };
+        match self {
+            Self::Create { .. } | Self::List | Self::Delete { .. } => ShardId::TOPOLOGY,
+            Self::Enter { directory, .. } => shards.get_home_shard(*directory),
+            Self::Lookup { parent, is_split, name } => get_entry_shard(parent, *is_split, NameHash::compute(name)),
+            Self::ListDirectory { directory, is_split, cursor } => get_entry_shard(directory, *is_split, *cursor),
+            Self::ReadFiles { files, .. } => {
+                files.first().map_or(ShardId::TOPOLOGY, |file| shards.get_home_shard(file.inode))
+            }
+        }
+    }
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SnapshotPage {
+    /// The tokens are valid only if the user may search the directory. A page can be empty before the end.
+    pub entries: Vec<(DirectoryEntry, SnapshotInode)>,
+    pub next_cursor: Option<NameHash>,
+}
+
+pub fn validate_snapshot_name(name: &str) -> Result<(), Error> {
+    let is_valid = (1..=MAX_SNAPSHOT_NAME_BYTES).contains(&name.len())
+        && !matches!(name, "." | "..")
+        && name.trim() == name
+        && !name.chars().any(|character| character == '/' || character.is_control());
+    is_valid.then_some(()).ok_or(Error::InvalidName)
+}
+
+pub fn find_snapshot<'a>(snapshots: &'a [Snapshot], name: &[u8]) -> Option<&'a Snapshot> {
+    snapshots.iter().find(|snapshot| snapshot.definition.name.as_bytes() == name)
+}

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use fuser::{Errno, FileAttr, FileHandle, FopenFlags, INodeNo, OpenFlags};
 use futures_util::future::join_all;
 use pandofs_admin::{AdminClient, SnapshotFile};
-use pandofs_client::{AccessMask, Attributes, Error, FileKind, NameHash, NamespaceError};
+use pandofs_client::{AccessMask, Attributes, Error, FileKind, Inode, NameHash, NamespaceError};
 use pandofs_protocol::{Snapshot, Xattrs, find_snapshot};
 use tokio::sync::Mutex;
 
@@ -82,6 +82,9 @@ impl Context {
     }
 
     /// Looks up `.snapshot`, which is `name`, in the live directory `parent`. A stored entry of that name wins.
+    ///
+    /// The kernel does not tell whether a lookup precedes a creation, and it creates no name that it has found. So the name stays free
+    /// in a directory that no snapshot has, such as one that `tar` is filling. The root always has it.
     pub(super) async fn look_up_index(
         self,
         parent: INodeNo,
@@ -93,12 +96,31 @@ impl Context {
             Err(Error::Namespace(NamespaceError::NotFound)) => {}
             Err(error) => return Err(error.into()),
         }
+        if directory != Inode::ROOT && !self.is_in_any_snapshot(directory).await? {
+            return Err(Errno::ENOENT.into());
+        }
         let live = self.client.get_attributes(directory).await?;
         // A link count of 1 tells `find` that the number of subdirectories is unknown.
         Ok(self.create_snapshot_entry(
             parent,
             SnapshotNode::Index(Attributes { mode: live.mode | 0o555, link_count: 1, ..live }),
         ))
+    }
+
+    async fn is_in_any_snapshot(&self, directory: Inode) -> Result<bool, Error> {
+        let (client, snapshots) = (self.get_admin_client(), self.fetch_snapshots().await?);
+        // The newest snapshot lacks a directory of an older one only if a merge has revived it.
+        let (older, newest) = snapshots.split_at(snapshots.len().saturating_sub(1));
+        for batch in [newest, older] {
+            for result in join_all(batch.iter().map(|snapshot| client.enter_snapshot(snapshot, directory))).await {
+                match result {
+                    Ok(_) | Err(Error::Namespace(NamespaceError::AccessDenied)) => return Ok(true),
+                    Err(Error::Namespace(_)) => {}
+                    Err(error) => return Err(error),
+                }
+            }
+        }
+        Ok(false)
     }
 
     pub(super) async fn look_up_snapshot_entry(

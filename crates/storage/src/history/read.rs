@@ -66,6 +66,11 @@ impl Table {
         self.evaluate_rows(key, self.load_latest_writes(key, timestamp).into_iter())
     }
 
+    /// The newest value that the row `key` has had. Compaction keeps it while the row exists at a retained timestamp.
+    pub fn get_last_value(&self, key: &[u8]) -> Option<Bytes> {
+        self.evaluate_rows(key, self.load_writes(key, u64::MAX, true).into_iter())
+    }
+
     /// Scans the start of `range` as of `timestamp`. `limit` bounds the history rows that are read, and must not be zero.
     pub fn scan_as_of(&self, range: &KeyRange, timestamp: u64, limit: ScanLimit) -> HistoryPage {
         let (history, mut page) = (self.scan(&get_history_range(range), limit), HistoryPage::default());
@@ -141,9 +146,17 @@ impl Table {
     /// The history rows of `key` from the timestamp `through` back to a put or deletion. They take a single scan, because a
     /// compaction between two could fold the deltas.
     fn load_latest_writes(&self, key: &[u8], through: u64) -> Vec<Row> {
+        self.load_writes(key, through, false)
+    }
+
+    /// With `skips_deletions`, the result starts at the newest write that is not a deletion.
+    fn load_writes(&self, key: &[u8], through: u64, skips_deletions: bool) -> Vec<Row> {
         let mut rows = Vec::new();
         if get_live_range().contains(key) {
             let _ = self.visit_rows(&get_row_range(key, through), &mut |key, value| {
+                if skips_deletions && rows.is_empty() && HistoryKey::decode_stored(key).kind == WriteKind::Delete {
+                    return ControlFlow::Continue(());
+                }
                 rows.extend(value.map(|value| (Bytes::copy_from_slice(key), Bytes::copy_from_slice(value))));
                 let is_base = value.is_some() && HistoryKey::decode_stored(key).kind != WriteKind::Delta;
                 if is_base { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use pandofs_storage::{HistoryPage, KeyRange, Retention, ScanLimit, Table};
+use pandofs_storage::{HistoryPage, KeyRange, ScanLimit, Table};
 use pandofs_transport::ShardId;
 
 use crate::shard::leader::Leader;
@@ -13,8 +13,6 @@ use crate::{Reads, StoreError};
 const POLL_INTERVAL: Duration = Duration::from_millis(5);
 /// A read gives up on pending transactions after this time, by which its caller has gone.
 const PENDING_TIMEOUT: Duration = Duration::from_secs(15);
-/// A deletion, and the state that compaction keeps with it.
-const LATEST_STATES: ScanLimit = ScanLimit::with_row_count(2);
 
 /// The rows with history of one shard, after exactly the transactions up to a timestamp.
 pub struct RowsAsOf<'a> {
@@ -34,11 +32,7 @@ impl RowsAsOf<'_> {
 
     /// The present value of a row that [`Self::get`] finds, or its last one if it has been deleted since.
     pub fn get_latest(&self, key: &[u8]) -> Option<Bytes> {
-        self.get_live(key).or_else(|| {
-            let states =
-                self.table.list_row_history(key, self.timestamp..=u64::MAX, &Retention::default(), LATEST_STATES);
-            states.into_iter().find_map(|state| state.value)
-        })
+        self.get_live(key).or_else(|| self.table.get_last_value(key))
     }
 
     /// `limit` bounds the history rows that are read, of which the page can have fewer.

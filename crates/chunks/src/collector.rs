@@ -35,7 +35,8 @@ use crate::manifest::decode_page;
 use crate::placement::{list_chunk_nodes, list_members};
 use crate::protocol::{NodeState, Reply, Request, Subtree, SweepBatch, encode_message, list_subtrees};
 use crate::replicas::Replicas;
-use crate::{ChunkClient, ChunkError, Manifest};
+use crate::snapshot_usage::SnapshotMarks;
+use crate::{ChunkClient, ChunkError, Manifest, SnapshotSpan, SnapshotUsage};
 
 /// The fingerprints in one request.
 const SWEEP_BATCH_LENGTH: usize = 8192;
@@ -49,6 +50,8 @@ pub struct ReferenceBatch {
     /// Further manifests, of which the site counts as holding all data. A missing page of theirs is lost, and can return with
     /// a removed node, so the chunks below it must stay.
     pub complete_manifests: Vec<Manifest>,
+    /// Further manifests, to which only these snapshots of the tree refer.
+    pub snapshot_manifests: BTreeMap<SnapshotSpan, Vec<Manifest>>,
 }
 
 /// A snapshot of the manifests that a site refers to, which can be scanned repeatedly.
@@ -59,6 +62,9 @@ pub trait References {
 
     /// The next manifests, or `None` at the end.
     fn scan_manifests(&mut self) -> impl Future<Output = Result<Option<ReferenceBatch>, Self::Error>>;
+
+    /// Is called at the end of a round that has swept.
+    fn record_snapshot_usage(&mut self, _usage: SnapshotUsage) {}
 
     /// Stores the leases in `listed`. Returns them, and those that were last stored for its silent sites.
     fn update_peer_leases(&mut self, listed: &PeerLeases) -> impl Future<Output = Result<Vec<Subtree>, Self::Error>>;
@@ -121,6 +127,7 @@ impl NodePoll {
 struct MarkSet {
     range: RangeInclusive<Fingerprint>,
     marks: Vec<Fingerprint>,
+    snapshot_marks: SnapshotMarks,
     capacity: usize,
 }
 
@@ -134,7 +141,31 @@ impl MarkSet {
         }
     }
 
+    fn insert_for_snapshots(&mut self, chunk: ChunkId, span: SnapshotSpan) {
+        // Such a mark takes several times the memory of another.
+        let capacity = self.capacity.div_ceil(4);
+        if self.range.contains(&chunk.get_fingerprint())
+            && let Some(first_excluded) = self.snapshot_marks.insert(chunk, span, capacity)
+            && self.range.contains(&first_excluded)
+        {
+            self.range = *self.range.start()..=first_excluded - 1;
+        }
+    }
+
+    /// Completes `marks`, and adds the chunks that are not `leased` and that only snapshots refer to, to `usage`.
+    fn finish(&mut self, leased: &BTreeSet<Fingerprint>, usage: &mut SnapshotUsage) {
+        self.sort_and_trim();
+        let Self { range, marks, snapshot_marks, .. } = self;
+        let is_unmarked =
+            |fingerprint: &Fingerprint| range.contains(fingerprint) && marks.binary_search(fingerprint).is_err();
+        let mut added =
+            std::mem::take(snapshot_marks).measure_chunks(is_unmarked, |each| !leased.contains(each), usage);
+        marks.append(&mut added);
+        marks.sort_unstable();
+    }
+
     fn sort_and_trim(&mut self) {
+        self.marks.retain(|fingerprint| self.range.contains(fingerprint));
         self.marks.sort_unstable();
         self.marks.dedup();
         if let Some(first_excluded) = self.marks.get(self.capacity) {
@@ -160,14 +191,14 @@ impl Traversal<'_> {
         mut pending: Vec<Subtree>,
         is_complete: bool,
         visited_pages: &mut HashSet<(Subtree, bool)>,
-        mut mark_chunk: impl FnMut(Fingerprint),
+        mut mark_chunk: impl FnMut(ChunkId),
     ) -> Result<(), ChunkError> {
         let mut reads = FuturesUnordered::new();
         loop {
             while reads.len() < PAGE_CONCURRENCY
                 && let Some(subtree) = pending.pop()
             {
-                mark_chunk(subtree.chunk.get_fingerprint());
+                mark_chunk(subtree.chunk);
                 if visited_pages.len() >= MAX_VISITED_PAGE_COUNT {
                     visited_pages.clear();
                 }
@@ -281,23 +312,36 @@ impl Collector {
             (Some(0), peer_leases != poll.peer_leases, poll.nodes.clone());
         leases.extend(references.update_peer_leases(&peer_leases).await?);
         let traversal = Traversal { replicas: &self.replicas, epoch, is_epoch_stored: OnceCell::new() };
-        let mut leased = BTreeSet::new();
-        let mark_leased = |fingerprint| leased.extend([fingerprint]);
+        let (mut leased, mut usage) = (BTreeSet::new(), SnapshotUsage::default());
+        let mark_leased = |chunk: ChunkId| leased.extend([chunk.get_fingerprint()]);
+        let list_roots =
+            |manifests: Vec<Manifest>| manifests.iter().flat_map(|each| list_subtrees(each.get_root())).collect();
         traversal.mark_subtrees(Vec::from_iter(leases), false, &mut HashSet::default(), mark_leased).await?;
         while let Some(start) = next_start {
-            let mut set = MarkSet { range: start..=Fingerprint::MAX, marks: Vec::new(), capacity: self.mark_capacity };
+            let mut set = MarkSet {
+                range: start..=Fingerprint::MAX,
+                marks: Vec::new(),
+                snapshot_marks: SnapshotMarks::default(),
+                capacity: self.mark_capacity,
+            };
             let mut visited_pages = HashSet::default();
             references.restart_scan();
             while let Some(batch) = references.scan_manifests().await? {
                 for (manifests, is_complete) in [(batch.manifests, false), (batch.complete_manifests, true)] {
-                    let roots = manifests.iter().flat_map(|each| list_subtrees(each.get_root())).collect();
-                    traversal.mark_subtrees(roots, is_complete, &mut visited_pages, |each| set.insert(each)).await?;
+                    let mark_chunk = |chunk: ChunkId| set.insert(chunk.get_fingerprint());
+                    traversal.mark_subtrees(list_roots(manifests), is_complete, &mut visited_pages, mark_chunk).await?;
+                }
+                for (span, manifests) in batch.snapshot_manifests {
+                    let mark_chunk = |chunk| set.insert_for_snapshots(chunk, span);
+                    traversal.mark_subtrees(list_roots(manifests), false, &mut HashSet::default(), mark_chunk).await?;
                 }
             }
-            set.sort_and_trim();
-            has_deferred |= self.sweep_range(&mut nodes, epoch, &set, &leased).await;
+            set.finish(&leased, &mut usage);
+            let has_evictable_chunks = usage.find_eviction_limit().is_some();
+            has_deferred |= self.sweep_range(&mut nodes, epoch, &set, &leased, has_evictable_chunks).await;
             next_start = set.range.end().checked_add(1);
         }
+        references.record_snapshot_usage(usage);
         Ok(has_deferred || nodes.len() < poll.nodes.len())
     }
 
@@ -330,13 +374,15 @@ impl Collector {
         epoch: u64,
         set: &MarkSet,
         leased: &BTreeSet<Fingerprint>,
+        has_evictable_chunks: bool,
     ) -> bool {
         let (mut start, mut remaining, mut has_deferred) = (*set.range.start(), &set.marks[..], false);
         loop {
             let (referenced, rest) = remaining.split_at(remaining.len().min(SWEEP_BATCH_LENGTH));
             let fingerprints = start..=rest.first().map_or(*set.range.end(), |next| next - 1);
             let leased = leased.range(fingerprints.clone()).copied().collect();
-            let batch = SweepBatch { epoch, fingerprints, referenced: referenced.to_vec(), leased };
+            let batch =
+                SweepBatch { epoch, fingerprints, referenced: referenced.to_vec(), leased, has_evictable_chunks };
             let results = join_all(nodes.iter().map(|(node, state)| self.send_batch(*node, state, &batch))).await;
             has_deferred |= results.contains(&Some(true));
             let mut results = results.iter();

@@ -29,6 +29,7 @@ mod rpc;
 mod server;
 mod shipping_batcher;
 mod single_flight;
+mod snapshot_usage;
 mod status;
 mod survival;
 mod tree;
@@ -44,5 +45,6 @@ pub use manifest::{MAX_FILE_BYTES, MAX_INLINE_BYTES, MAX_MANIFEST_BYTES, Manifes
 pub use priority::Priority;
 pub use protocol::Subtree;
 pub use server::{ChunkServer, EpochSource};
+pub use snapshot_usage::{SnapshotSpan, SnapshotUsage};
 pub use status::{ChunkCounters, ChunkStatus, LinkStatus};
 pub use survival::ContentUsage;

@@ -168,6 +168,8 @@ pub struct SweepBatch {
     /// Everything below a referenced page is referenced too.
     pub referenced: Vec<Fingerprint>,
     pub leased: Vec<Fingerprint>,
+    /// Whether the round has so far found chunks that the site frees, by deleting snapshots, if a disk is full.
+    pub has_evictable_chunks: bool,
 }
 
 impl SweepBatch {

@@ -59,6 +59,7 @@ struct PendingVersion {
     lifetime: Lifetime,
     byte_count: u64,
     is_unobtainable: bool,
+    is_freed: bool,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -148,7 +149,7 @@ impl VersionLedger {
         let versions = self.versions.entry(key.subject).or_insert_with(|| Vec::with_capacity(1));
         self.version_count += usize::from(versions.pop_if(|last| last.lifetime.start == key.position).is_none());
         let lifetime = Lifetime { start: key.position, ..Lifetime::default() };
-        versions.push(PendingVersion { lifetime, byte_count, is_unobtainable: false });
+        versions.push(PendingVersion { lifetime, byte_count, is_unobtainable: false, is_freed: false });
     }
 
     /// Call for an operation that gives its subject the path of `predecessor`, which can belong to another shard. `byte_count` is that
@@ -222,9 +223,11 @@ impl VersionLedger {
         self.remove_versions(key.subject, key.position..=key.position);
     }
 
-    /// Records that no site can supply a version that only points need.
-    pub fn record_unobtainable_version(&mut self, key: VersionKey) {
-        self.find_version_mut(key).into_iter().for_each(|version| version.is_unobtainable = true);
+    /// Records that no site can supply a version that only points need. Unless it `is_freed`, the origin has not answered.
+    pub fn record_unobtainable_version(&mut self, key: VersionKey, is_freed: bool) {
+        if let Some(version) = self.find_version_mut(key) {
+            (version.is_unobtainable, version.is_freed) = (true, is_freed);
+        }
     }
 
     /// Records that no site can supply a discarded version.
@@ -332,7 +335,8 @@ impl VersionLedger {
                 return report;
             }
             let is_unobtainable = list_versions(point).any(|version| version.is_unobtainable);
-            PointReport { is_incomplete: true, is_unobtainable, missing_bytes: sum_bytes(point), ..report }
+            let is_freed = is_unobtainable && list_versions(point).any(|version| version.is_freed);
+            PointReport { is_incomplete: true, is_unobtainable, is_freed, missing_bytes: sum_bytes(point), ..report }
         };
         let points = directive.points.iter().filter(|(point, _)| point.position <= self.scanned);
         FetchReport {

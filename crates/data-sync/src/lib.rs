@@ -16,6 +16,8 @@
 //! | R5. Retention | The *window* starts at the oldest point. A settled point stays until a point that is W later than the settling of its successor has settled. |
 //! | R6. Full site | A full site evicts the oldest versions that ended before its newest complete point, if that makes room. |
 //!
+//! A snapshot of the tree is a point too, until it is complete. That of a manual one is never replaced, and `sync` waits for it.
+//!
 //! | State machine | Runs on |
 //! |---|---|
 //! | [`OriginTracker`] | The topology leader of the origin |

@@ -74,6 +74,8 @@ pub struct PointReport {
     pub is_incomplete: bool,
     /// Whether no site can supply one of its versions.
     pub is_unobtainable: bool,
+    /// Whether the origin has answered that it no longer holds such a version.
+    pub is_freed: bool,
     /// Without predecessors.
     pub missing_bytes: u64,
     pub lacks_predecessor: bool,
@@ -109,6 +111,7 @@ impl FetchReport {
             let Some(part) = other.find_point(total.point) else { return false };
             total.is_incomplete |= part.is_incomplete;
             total.is_unobtainable |= part.is_unobtainable;
+            total.is_freed |= part.is_freed;
             total.missing_bytes = total.missing_bytes.saturating_add(part.missing_bytes);
             total.lacks_predecessor |= part.lacks_predecessor;
             total.last_discard = total.last_discard.max(part.last_discard);

@@ -2,6 +2,7 @@
 
 use std::ops::RangeInclusive;
 
+use pandofs_types::SnapshotKind;
 use serde::{Deserialize, Serialize};
 
 use crate::origin::MAX_LISTED_MARKER_COUNT;
@@ -24,6 +25,8 @@ pub(crate) struct Point {
     pub status: PointStatus,
     /// Whether a `sync` waits for exactly this point.
     pub is_marker: bool,
+    /// Set while the point is incomplete, if a snapshot has its timestamp.
+    pub snapshot: Option<SnapshotKind>,
 }
 
 impl Point {
@@ -32,7 +35,7 @@ impl Point {
     }
 
     pub fn is_target(&self) -> bool {
-        self.is_pending() && !self.is_marker
+        self.is_pending() && !self.is_marker && self.snapshot.is_none()
     }
 }
 
@@ -55,6 +58,8 @@ pub struct CommittedJob {
     pub has_operations: bool,
     /// Whether its cut has stopped at a marker.
     pub is_at_marker: bool,
+    /// The kind of the snapshot that it creates.
+    pub snapshot: Option<SnapshotKind>,
     pub retirement: RetirementPhase,
 }
 
@@ -77,6 +82,8 @@ pub struct RecoveryPoints {
     pub(crate) skipped_at: u64,
     /// The position of the last discard whose version a point has needed as a predecessor, and has given up.
     pub(crate) abandoned_discard: u64,
+    /// The timestamps of the snapshots whose versions the site has ceased to fetch.
+    pub(crate) abandoned_snapshots: Vec<u64>,
 }
 
 impl RecoveryPoints {
@@ -86,6 +93,7 @@ impl RecoveryPoints {
             state: RecoveryPoint { position, timestamp: 0 },
             status: PointStatus::Settled,
             is_marker: false,
+            snapshot: None,
         };
         // The point at position 0 retains what format 3 had kept before `complete`.
         let mut points = vec![create_point(0), create_point(complete)];
@@ -99,13 +107,15 @@ impl RecoveryPoints {
             released: RecoveryPoint::default(),
             skipped_at: 0,
             abandoned_discard: 0,
+            abandoned_snapshots: Vec::new(),
         }
     }
 
     pub fn record_job(&mut self, job: CommittedJob) {
-        let CommittedJob { state, has_operations, is_at_marker, retirement } = job;
+        let CommittedJob { state, has_operations, is_at_marker, snapshot, retirement } = job;
         if retirement == RetirementPhase::Finished {
-            *self = Self::new(state.position, state.position);
+            let abandoned_snapshots = self.list_incomplete_snapshots().collect();
+            *self = Self { abandoned_snapshots, ..Self::new(state.position, state.position) };
             self.points.drain(..self.points.len() - 1);
             return;
         }
@@ -115,7 +125,12 @@ impl RecoveryPoints {
         let (last, is_frozen) = (self.get_last_point(), retirement == RetirementPhase::Recovering);
         let is_current = last.state.position >= self.last_cut.position;
         let needs_point = !is_current || last.is_marker && last.state.position < state.position;
-        let adds_point = !is_frozen && (is_at_marker || needs_point && !self.points.iter().any(Point::is_target));
+        let mut snapshot = snapshot.filter(|_| !is_current || last.is_pending());
+        if snapshot.take_if(|kind| is_frozen || !self.accepts_snapshot(*kind, state.position)).is_some() {
+            self.abandoned_snapshots.push(state.timestamp);
+        }
+        let adds_point = !is_frozen
+            && (is_at_marker || snapshot.is_some() || needs_point && !self.points.iter().any(Point::is_target));
         let is_retiring = retirement != RetirementPhase::NotStarted;
         let needs_window = !is_current || self.points.len() > 1;
         if adds_point || has_operations || is_retiring || needs_window && self.history.is_empty() {
@@ -124,7 +139,7 @@ impl RecoveryPoints {
             self.history.clear();
         }
         if adds_point {
-            self.points.push(Point { state, status: PointStatus::Incomplete, is_marker: is_at_marker });
+            self.points.push(Point { state, status: PointStatus::Incomplete, is_marker: is_at_marker, snapshot });
         } else if is_current && !last.is_marker {
             // The origin has no operation between the two positions.
             self.points.last_mut().expect("there is a settled point").state.position = state.position;
@@ -132,6 +147,26 @@ impl RecoveryPoints {
                 self.synced = state.position;
             }
         }
+    }
+
+    /// With the versions of each scheduled snapshot, a site behind a slow link would never catch up.
+    fn accepts_snapshot(&self, kind: SnapshotKind, position: u64) -> bool {
+        let is_earlier = |point: &Point| point.snapshot == Some(kind) && point.state.position < position;
+        kind == SnapshotKind::Manual || !self.points.iter().any(is_earlier)
+    }
+
+    /// Forgets the snapshots whose timestamps do not pass `exists`.
+    pub fn retain_snapshots(&mut self, exists: impl Fn(u64) -> bool) {
+        self.abandoned_snapshots.retain(|&timestamp| exists(timestamp));
+        for point in &mut self.points {
+            point.snapshot.take_if(|_| !exists(point.state.timestamp));
+        }
+    }
+
+    /// The timestamps of the snapshots of which the site can lack a version.
+    pub fn list_incomplete_snapshots(&self) -> impl Iterator<Item = u64> {
+        let pending = self.points.iter().filter(|point| point.snapshot.is_some());
+        pending.map(|point| point.state.timestamp).chain(self.abandoned_snapshots.iter().copied())
     }
 
     fn open_history(&mut self, timestamp: u64) {

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use pandofs_runtime::codec::encode;
-use pandofs_types::SiteId;
+use pandofs_types::{SiteId, SnapshotKind};
 
 use super::*;
 
@@ -94,6 +94,12 @@ impl Site {
 
     fn merge_cut(&mut self) {
         self.commit_job(true, false);
+    }
+
+    fn take_snapshot(&mut self, kind: SnapshotKind) -> u64 {
+        self.now += Duration::from_millis(1);
+        self.points.record_job(CommittedJob { state: self.get_state(), snapshot: Some(kind), ..Default::default() });
+        self.get_state().timestamp
     }
 
     fn start_sync(&mut self) -> u64 {
@@ -289,6 +295,45 @@ fn a_busy_origin_has_a_bounded_number_of_points() {
 }
 
 #[test]
+fn a_manual_snapshot_stays_pending_and_delays_sync_unless_the_origin_has_freed_its_version() {
+    for is_freed in [false, true] {
+        let mut site = Site::new();
+        let version = site.write_file(1, 100);
+        site.merge_cut();
+        let snapshot = site.take_snapshot(SnapshotKind::Manual);
+        site.change_file(1, Ending::RenameOver, 0);
+        let marker = site.start_sync();
+        site.ledger.record_unobtainable_version(version, is_freed);
+        site.run_seconds(3 * WINDOW_SECONDS);
+        assert_eq!(site.get_sync_result(marker).is_some(), is_freed);
+        assert_eq!(site.get_settled() >= version.position, is_freed);
+        assert_eq!(Vec::from_iter(site.points.list_incomplete_snapshots()), [snapshot]);
+        site.fetch_version(version);
+        site.run_seconds(1);
+        assert_eq!(site.get_sync_result(marker), Some(true));
+        assert_eq!(site.points.list_incomplete_snapshots().count(), usize::from(is_freed));
+    }
+}
+
+#[test]
+fn scheduled_snapshots_add_at_most_one_pending_state() {
+    let mut site = Site::new();
+    let states = [1, 2, 3].map(|subject| {
+        site.change_file(subject - 1, Ending::RenameOver, 0);
+        let version = site.write_file(subject, 100);
+        site.merge_cut();
+        (version, site.take_snapshot(SnapshotKind::Scheduled))
+    });
+    site.run_seconds(2 * WINDOW_SECONDS);
+    assert_eq!(site.points.list_pending_positions().max(), Some(states[0].0.position));
+    site.fetch_version(states[0].0);
+    site.run_seconds(1);
+    assert_eq!(Vec::from_iter(site.points.list_incomplete_snapshots()), [states[1].1, states[2].1]);
+    site.points.retain_snapshots(|_| false);
+    assert_eq!(site.points.list_incomplete_snapshots().count(), 0);
+}
+
+#[test]
 fn calls_share_a_marker_and_lose_it_when_they_expire() {
     let (mut origin, at) = (OriginTracker::new(WINDOW, Duration::ZERO), Duration::from_millis);
     origin.record_poll(Some(20), at(0));
@@ -321,6 +366,6 @@ fn points_have_their_stored_encoding() {
     let mut points = RecoveryPoints::new(0, 0);
     let state = RecoveryPoint { position: 7, timestamp: 9 };
     points.record_job(CommittedJob { state, has_operations: true, is_at_marker: true, ..Default::default() });
-    let expected = [&[2, 0, 8, 3, 0, 7, 9, 0, 1, 7, 9, 0, 0, 1, 8][..], &[255; 9], &[1, 0, 0, 0, 0]].concat();
+    let expected = [&[2, 0, 8, 3, 0, 0, 7, 9, 0, 1, 0, 7, 9, 0, 0, 1, 8][..], &[255; 9], &[1, 0, 0, 0, 0, 0]].concat();
     assert_eq!(encode(&points)[..], expected);
 }

@@ -7,6 +7,7 @@ use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use pandofs_runtime::probe;
+use pandofs_types::SnapshotKind;
 
 use crate::active_clock::ActiveClock;
 use crate::points::{Point, PointStatus};
@@ -53,8 +54,8 @@ pub struct PointTracker {
     later_samples: VecDeque<AgeSample>,
     /// By the timestamp of the point.
     timers: BTreeMap<u64, PointTimers>,
-    /// The timestamp of the target, and the contact time since which the newest state has been a better one.
-    outdated_target: Option<(u64, Duration)>,
+    /// By the timestamp of a target or of a scheduled snapshot, the contact time since which the newest state has been a better one.
+    outdated_points: BTreeMap<u64, Duration>,
 }
 
 impl PointTracker {
@@ -65,7 +66,7 @@ impl PointTracker {
             applied_sample: AgeSample::default(),
             later_samples: VecDeque::new(),
             timers: BTreeMap::new(),
-            outdated_target: None,
+            outdated_points: BTreeMap::new(),
         }
     }
 
@@ -138,11 +139,13 @@ impl PointTracker {
     /// R2 and R4.
     fn update_statuses(&self, points: &mut RecoveryPoints, poll: &PollResult) {
         for index in points.get_settled_index() + 1..points.points.len() {
+            let awaits_snapshot = points.points[..index].iter().any(|each| each.snapshot == Some(SnapshotKind::Manual));
             let point = &mut points.points[index];
             let Some(report) = poll.report.find_point(point.state) else { continue };
             if point.status == PointStatus::Incomplete && report.is_incomplete {
                 continue;
             }
+            point.snapshot = None;
             point.status = if report.lacks_predecessor { PointStatus::LacksPredecessor } else { PointStatus::Complete };
             if report.last_unobtainable_discard > self.get_timers(point).aged {
                 // Only a point that is W into the rewrite can do without the predecessor.
@@ -150,7 +153,7 @@ impl PointTracker {
                 continue;
             }
             points.abandoned_discard = points.abandoned_discard.max(report.last_unobtainable_discard);
-            if !point.is_pending() && report.last_undecided_discard <= self.applied_sample.aged {
+            if !point.is_pending() && !awaits_snapshot && report.last_undecided_discard <= self.applied_sample.aged {
                 let position = point.state.position;
                 if std::mem::take(&mut point.is_marker) {
                     probe!("data_sync.marker_confirmed");
@@ -183,28 +186,33 @@ impl PointTracker {
     /// R1. The next job takes a new target.
     fn remove_outdated_targets(&mut self, points: &mut RecoveryPoints, poll: &PollResult, contact_time: Duration) {
         let (newest, last_cut, mut has_target) = (poll.report, points.last_cut, false);
-        points.points.retain_mut(|point| {
+        let previous_points = std::mem::take(&mut self.outdated_points);
+        let is_removed = |point: &mut Point| {
             point.is_marker &= !poll.origin.is_marker_obsolete(point.state.position);
             let Some(report) = newest.find_point(point.state).filter(|_| point.status == PointStatus::Incomplete)
             else {
-                return true;
-            };
-            if report.is_unobtainable || !point.is_marker && std::mem::replace(&mut has_target, true) {
                 return false;
-            } else if point.is_marker {
+            };
+            if point.snapshot == Some(SnapshotKind::Manual) {
+                // It outlasts a partition.
+                return report.is_freed;
+            } else if report.is_unobtainable || point.is_target() && std::mem::replace(&mut has_target, true) {
                 return true;
+            } else if point.is_marker {
+                return false;
             }
             // A full site also takes a later state of equal size, because the origin can be full too, and keeps the target.
             let is_outdated = newest.missing_bytes.saturating_mul(2) < report.missing_bytes
                 || newest.is_out_of_space
                     && (newest.missing_bytes, point.state.position) < (report.missing_bytes, last_cut.position);
-            let previous = self.outdated_target.filter(|&(timestamp, _)| timestamp == point.state.timestamp);
-            self.outdated_target = is_outdated.then(|| previous.unwrap_or((point.state.timestamp, contact_time)));
-            let is_replaced =
-                self.outdated_target.is_some_and(|(_, since)| since + self.rewrite_window <= contact_time);
+            let since = previous_points.get(&point.state.timestamp).copied().unwrap_or(contact_time);
+            self.outdated_points.extend(is_outdated.then_some((point.state.timestamp, since)));
+            let is_replaced = is_outdated && since + self.rewrite_window <= contact_time;
             probe!("data_sync.target_replaced" if is_replaced);
-            !is_replaced
-        });
+            is_replaced
+        };
+        let snapshots = points.points.extract_if(.., is_removed).filter(|point| point.snapshot.is_some());
+        points.abandoned_snapshots.extend(snapshots.map(|point| point.state.timestamp));
     }
 
     /// R5.

@@ -15,7 +15,7 @@ use std::time::Duration;
 use futures_util::future::join_all;
 use pandofs_chunks::{
     ChunkClient, ChunkError, Collector, LEASE_DELAY, Manifest, NodePoll, PeerLeases, ReferenceBatch, References,
-    Subtree,
+    SnapshotUsage, Subtree,
 };
 use pandofs_runtime::probe;
 use pandofs_store::{ShardEpoch, SiteSnapshot, SnapshotError, Store, StoreError, UnmergedOperations};
@@ -26,6 +26,7 @@ use self::eviction::EvictedVersions;
 use self::peer_leases::update_peer_leases;
 use self::pinned::PinnedReferences;
 use self::scan::{RowScan, run_with_snapshots};
+use crate::application::NodeState;
 use crate::rows::{list_manifest_ranges, list_row_manifests};
 
 /// A round is followed by a pause of this many times its scan.
@@ -46,6 +47,7 @@ enum RoundError {
 
 pub(crate) struct ContentCollector {
     store: Rc<Store>,
+    state: Rc<NodeState>,
     chunks: Rc<ChunkClient>,
     collector: Collector,
     /// What the last round saw, if it has left nothing to collect.
@@ -54,7 +56,7 @@ pub(crate) struct ContentCollector {
 }
 
 impl ContentCollector {
-    pub fn start(store: Rc<Store>, chunks: &Rc<ChunkClient>, interval: Duration) {
+    pub fn start(store: Rc<Store>, state: Rc<NodeState>, chunks: &Rc<ChunkClient>, interval: Duration) {
         let runtime = store.router.runtime.clone();
         runtime.spawn(ContentAudit::new(store.clone(), chunks.clone(), interval).run_audits());
         let mut this = Self {
@@ -63,9 +65,13 @@ impl ContentCollector {
             collected_state: None,
             scan_time: Duration::ZERO,
             store,
+            state,
         };
         runtime.clone().spawn(async move {
             loop {
+                // Another leader can have collected meanwhile.
+                this.collected_state = None;
+                this.state.snapshot_space.clear_usage();
                 let leadership_start = wait_for_leadership(&this.store).await;
                 loop {
                     runtime.sleep(interval.max(std::mem::take(&mut this.scan_time) * PAUSE_FACTOR)).await;
@@ -81,19 +87,24 @@ impl ContentCollector {
 
     async fn run_round(&mut self) -> Result<(), RoundError> {
         let (store, start) = (&self.store, self.store.router.runtime.get_monotonic_time());
+        let timestamp = store.router.clock.generate_timestamp();
         let mut poll = self.collector.poll_nodes(&store.attachments.list_active_peers()).await;
         update_peer_leases(store, &poll.peer_leases).await?;
         for (&peer, _) in poll.peer_leases.iter().filter(|(_, leases)| leases.is_some()) {
             store.attachments.record_lease_listing(peer, start.saturating_sub(LEASE_DELAY));
         }
+        if !poll.has_chunks() {
+            self.state.snapshot_space.record_usage(SnapshotUsage::default(), timestamp);
+        }
         if !poll.has_chunks() || poll.is_blocked_by_peer() {
             return Ok(());
         }
-        if poll.needs_space() {
-            crate::snapshots::schedule::free_scheduled_snapshots(store, poll.has_full_disk()).await?;
+        if poll.has_full_disk() {
+            self.state.snapshot_space.evict_snapshots(store).await?;
         }
         let shards = store.attachments.raise_epochs(0).await?;
         if self.collected_state.as_ref().is_some_and(|state| (&state.0, &state.1) == (&poll, &shards)) {
+            self.state.snapshot_space.renew_usage(timestamp);
             return Ok(());
         }
         // The topology shard is raised first, so that it bounds every epoch in use.
@@ -117,7 +128,7 @@ impl ContentCollector {
         epoch: u64,
         snapshots: &mut Vec<SiteSnapshot>,
     ) -> Result<bool, RoundError> {
-        let Self { store, chunks, collector, scan_time, .. } = self;
+        let Self { store, state, chunks, collector, scan_time, .. } = self;
         snapshots.push(SiteSnapshot::create(&store.router, store.site).await?);
         // Replaced versions normally stay until the sites have fetched the newer data, for which a full site has no room.
         let needs_space = poll.needs_space() && store.attachments.exchange_operations().await;
@@ -154,6 +165,9 @@ impl ContentCollector {
             let has_deferred = collector.mark_and_sweep(poll, epoch, &mut pinned).await? || pinned.has_recent_versions;
             // What a full site can evict also depends on the positions of other sites.
             let has_deferred = has_deferred || poll.has_full_disk();
+            if let Some(usage) = pinned.snapshot_usage {
+                state.snapshot_space.record_usage(usage, snapshots[0].get_timestamp());
+            }
             Ok(has_deferred || references.has_log_references || poll.needs_space() != needs_space)
         };
         run_with_snapshots(store, snapshots, round).await?

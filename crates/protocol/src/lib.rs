@@ -65,7 +65,8 @@ pub use reply::{
 };
 pub use routing::{NameHash, ShardMap, compose_inode, get_inode_origin, is_directory_inode};
 pub use snapshot::{
-    SNAPSHOT_DIRECTORY_NAME, SnapshotCall, SnapshotInode, SnapshotPage, find_snapshot, validate_snapshot_name,
+    SNAPSHOT_DIRECTORY_NAME, SnapshotCall, SnapshotInode, SnapshotPage, SnapshotSpace, SnapshotStatus, find_snapshot,
+    validate_snapshot_name,
 };
 pub use timing::{HANDLE_LEASE_TIME, HANDLE_RENEWAL_INTERVAL, LOCK_LEASE};
 pub use token::{HandleAccess, InodeToken};

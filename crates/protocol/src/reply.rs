@@ -86,6 +86,7 @@ pub enum Reply {
     Snapshots(Vec<crate::Snapshot>),
     SnapshotInode(crate::SnapshotInode),
     SnapshotPage(crate::SnapshotPage),
+    SnapshotStatuses(Vec<crate::SnapshotStatus>),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

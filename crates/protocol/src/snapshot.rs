@@ -41,6 +41,8 @@ pub enum SnapshotCall {
     /// `SourceFiles`, for the first of `files`, which have one home shard and timestamp. If `mask` is empty, the result has no
     /// manifests and no extended attributes.
     ReadFiles { files: Vec<SnapshotInode>, mask: AccessMask },
+    /// `SnapshotStatuses`, in the order of `List`.
+    ListStatuses,
 }
 
 impl SnapshotCall {
@@ -51,7 +53,7 @@ impl SnapshotCall {
                 false => shards.get_home_shard(directory.inode),
             };
         match self {
-            Self::Create { .. } | Self::List | Self::Delete { .. } => ShardId::TOPOLOGY,
+            Self::Create { .. } | Self::List | Self::ListStatuses | Self::Delete { .. } => ShardId::TOPOLOGY,
             Self::Enter { directory, .. } => shards.get_home_shard(*directory),
             Self::Lookup { parent, is_split, name } => get_entry_shard(parent, *is_split, NameHash::compute(name)),
             Self::ListDirectory { directory, is_split, cursor } => get_entry_shard(directory, *is_split, *cursor),
@@ -67,6 +69,23 @@ pub struct SnapshotPage {
     /// The tokens are valid only if the user may search the directory. A page can be empty before the end.
     pub entries: Vec<(DirectoryEntry, SnapshotInode)>,
     pub next_cursor: Option<NameHash>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SnapshotStatus {
+    pub snapshot: Snapshot,
+    /// Whether the site is known to hold all file data of the snapshot.
+    pub is_complete: bool,
+    /// `None` until a round of collection has seen the snapshot.
+    pub space: Option<SnapshotSpace>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SnapshotSpace {
+    /// One replica of the file data that nothing but the snapshot keeps.
+    pub exclusive_bytes: u64,
+    /// A timestamp of the site, in nanoseconds.
+    pub measured_at: u64,
 }
 
 pub fn validate_snapshot_name(name: &str) -> Result<(), Error> {

@@ -12,7 +12,7 @@ use pandofs_chunks::{FileEditor, Manifest};
 use pandofs_client::{Error, expect_reply};
 use pandofs_protocol::{
     AccessMask, Attributes, Call, Inode, NameHash, Reply, Snapshot, SnapshotCall, SnapshotInode, SnapshotPage,
-    SourceFile,
+    SnapshotStatus, SourceFile,
 };
 pub use restore::CopyReport;
 pub use tree::TreeFile;
@@ -56,6 +56,11 @@ impl AdminClient {
     /// Oldest first.
     pub async fn list_snapshots(&self) -> Result<Vec<Snapshot>, Error> {
         expect_reply!(self.send_snapshot_call(SnapshotCall::List).await?, Snapshots)
+    }
+
+    /// Oldest first.
+    pub async fn list_snapshot_statuses(&self) -> Result<Vec<SnapshotStatus>, Error> {
+        expect_reply!(self.send_snapshot_call(SnapshotCall::ListStatuses).await?, SnapshotStatuses)
     }
 
     pub async fn delete_snapshot(&self, snapshot: &Snapshot) -> Result<(), Error> {

@@ -4,6 +4,7 @@ mod announcement;
 mod balance;
 mod compaction;
 mod epoch_check;
+mod expected_space;
 mod forwarding;
 mod index;
 mod pacer;
@@ -237,7 +238,12 @@ impl ChunkServer {
                 };
                 let records: Option<Vec<_>> = chunks.into_iter().map(take_record).collect();
                 let records = records.filter(|_| body.is_empty()).ok_or(CallError::Rejected)?;
-                self.store.write_chunks(records).await.map_or(Reply::Pending, to_reply)
+                let is_deferred = |result: &Result<(), ChunkError>| {
+                    *result == Err(ChunkError::NoSpace)
+                        && self.store.expected_space.borrow_mut().should_defer_write(self.runtime.get_monotonic_time())
+                };
+                let result = self.store.write_chunks(records).await;
+                result.filter(|result| !is_deferred(result)).map_or(Reply::Pending, to_reply)
             }
             Request::Copy { chunk, source_index, .. } => to_reply(self.repair.copy_replica(chunk, source_index).await),
             Request::Read { chunk, range } => match self.read_chunk(chunk, range).await {

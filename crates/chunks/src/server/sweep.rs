@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use super::index::Cursor;
 use super::store::Store;
+use crate::chunk::Fingerprint;
 use crate::lease::LEASE_DELAY;
 use crate::protocol::{Subtree, SweepBatch};
 use crate::replicas::Replicas;
@@ -99,6 +100,11 @@ impl Store {
             has_deferred |= records.extract_if(.., |(_, row)| row.epoch >= batch.epoch).count() > 0;
             self.free_records(&records);
             self.runtime.yield_now().await;
+        }
+        if *batch.fingerprints.end() == Fingerprint::MAX
+            && self.expected_space.borrow_mut().record_sweep(batch.has_evictable_chunks)
+        {
+            self.compaction_requested.notify_one();
         }
         has_deferred
     }

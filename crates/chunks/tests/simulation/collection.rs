@@ -33,7 +33,11 @@ impl References for Snapshot {
 
     async fn scan_manifests(&mut self) -> Result<Option<ReferenceBatch>, ChunkError> {
         let (complete_manifests, manifests) = self.manifests.iter().cloned().partition(|_| self.is_complete);
-        Ok((!std::mem::replace(&mut self.is_scanned, true)).then_some(ReferenceBatch { manifests, complete_manifests }))
+        Ok((!std::mem::replace(&mut self.is_scanned, true)).then_some(ReferenceBatch {
+            manifests,
+            complete_manifests,
+            ..Default::default()
+        }))
     }
 
     async fn update_peer_leases(&mut self, listed: &PeerLeases) -> Result<Vec<Subtree>, ChunkError> {

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use pandofs_admin::{CopyReport, TreeChange};
 use pandofs_client::{Error, Inode, NamespaceError};
 use pandofs_progress::format_site_name;
-use pandofs_protocol::{Snapshot, SnapshotDefinition, find_snapshot};
+use pandofs_protocol::{Snapshot, SnapshotStatus, find_snapshot};
 use serde::{Deserialize, Serialize};
 
 use crate::context::Context;
@@ -41,7 +41,7 @@ pub enum SnapshotCommand {
 #[derive(Serialize, Deserialize)]
 pub enum SnapshotOutput {
     /// Those that were created, listed or deleted, with the names of their origins.
-    Snapshots(Vec<(SnapshotDefinition, String)>),
+    Snapshots(Vec<(SnapshotStatus, String)>),
     Changes {
         changes: Vec<TreeChange>,
         unreadable_paths: Vec<Bytes>,
@@ -84,7 +84,7 @@ impl Context {
     ) -> Result<SnapshotOutput, SnapshotFailure> {
         let client = self.get_admin_client();
         let snapshots = match command {
-            SnapshotCommand::List => self.fetch_snapshots().await?,
+            SnapshotCommand::List => client.list_snapshot_statuses().await?,
             SnapshotCommand::Diff { path, from, to } => {
                 let (names, from) = (self.resolve_names(directory, path).await?, self.find_named_snapshot(from).await?);
                 let to = if let Some(name) = to { Some(self.find_named_snapshot(name).await?) } else { None };
@@ -97,15 +97,17 @@ impl Context {
                 return Ok(SnapshotOutput::Changes { changes, unreadable_paths });
             }
             _ if self.mount.flags.is_read_only => return Err(SnapshotFailure::ReadOnlyMount),
-            SnapshotCommand::Create { name, lifetime } => vec![self.take_snapshot(name, lifetime).await?],
+            SnapshotCommand::Create { name, lifetime } => {
+                vec![self.fetch_snapshot_status(self.take_snapshot(name, lifetime).await?).await?]
+            }
             SnapshotCommand::Delete { name } => {
-                let snapshot = self.find_named_snapshot(name.clone()).await?;
-                match client.delete_snapshot(&snapshot).await {
+                let status = self.fetch_snapshot_status(self.find_named_snapshot(name.clone()).await?).await?;
+                match client.delete_snapshot(&status.snapshot).await {
                     Err(Error::Namespace(NamespaceError::NotPermitted)) => return Err(SnapshotFailure::NotOwner(name)),
                     result => result?,
                 }
                 self.mount.snapshots.known_snapshots.take();
-                vec![snapshot]
+                vec![status]
             }
             SnapshotCommand::Restore { path, from, target, deletes_others } => {
                 let (names, from) = (self.resolve_names(directory, path).await?, self.find_named_snapshot(from).await?);
@@ -115,8 +117,10 @@ impl Context {
             }
         };
         let site_names = self.client.get_router().layout.list_site_names();
-        let describe =
-            |Snapshot { definition, .. }| (definition.clone(), format_site_name(&site_names, definition.origin));
+        let describe = |status: SnapshotStatus| {
+            let site_name = format_site_name(&site_names, status.snapshot.definition.origin);
+            (status, site_name)
+        };
         Ok(SnapshotOutput::Snapshots(snapshots.into_iter().map(describe).collect()))
     }
 
@@ -149,6 +153,13 @@ impl Context {
             Err(Error::Namespace(NamespaceError::AlreadyExists)) => Err(SnapshotFailure::DuplicateName(name)),
             result => Ok(result?),
         }
+    }
+
+    /// `snapshot` can have expired since it was read.
+    async fn fetch_snapshot_status(&self, snapshot: Snapshot) -> Result<SnapshotStatus, Error> {
+        let mut statuses = self.get_admin_client().list_snapshot_statuses().await?.into_iter();
+        let status = statuses.find(|status| status.snapshot.definition.id == snapshot.definition.id);
+        Ok(status.unwrap_or(SnapshotStatus { snapshot, is_complete: false, space: None }))
     }
 
     async fn find_named_snapshot(&self, name: String) -> Result<Snapshot, SnapshotFailure> {

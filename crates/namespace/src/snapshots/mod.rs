@@ -3,12 +3,13 @@
 mod reader;
 mod reads;
 pub(crate) mod schedule;
+pub(crate) mod space;
 
 use std::time::Duration;
 
 use pandofs_protocol::{
-    Error, MAX_MANUAL_SNAPSHOT_COUNT, Reply, Snapshot, SnapshotCall, SnapshotDefinition, SnapshotKind, find_snapshot,
-    validate_snapshot_name,
+    Error, MAX_MANUAL_SNAPSHOT_COUNT, Reply, Snapshot, SnapshotCall, SnapshotDefinition, SnapshotKind, SnapshotStatus,
+    find_snapshot, validate_snapshot_name,
 };
 use pandofs_runtime::HashSet;
 use pandofs_store::{SnapshotEvent, StoreError};
@@ -29,6 +30,7 @@ impl NamespaceService {
         let result = match *call {
             SnapshotCall::Create { id, ref name, lifetime } => self.create_snapshot(user, id, name, lifetime).await,
             SnapshotCall::List => self.list_snapshots().await.map(Reply::Snapshots),
+            SnapshotCall::ListStatuses => self.list_snapshot_statuses().await.map(Reply::SnapshotStatuses),
             SnapshotCall::Delete { id } => self.delete_snapshot(user, id).await,
             SnapshotCall::Enter { directory, timestamp } => {
                 self.enter_snapshot(shard, user, directory, timestamp).await
@@ -59,37 +61,55 @@ impl NamespaceService {
         lifetime: Option<Duration>,
     ) -> SnapshotResult<Reply> {
         validate_snapshot_name(name)?;
-        let (store, mut result) = (&self.store, Ok(()));
-        let choose_event = |snapshots: Vec<Snapshot>| {
-            let snapshots = assign_distinct_names(snapshots, &self.state.site_names);
+        let (store, state, name, owner_uid) = (self.store.clone(), self.state.clone(), name.to_owned(), user.get_uid());
+        let choose_event = move |snapshots: Vec<Snapshot>| {
+            let snapshots = assign_distinct_names(snapshots, &state.site_names);
             let manual_count = snapshots.iter().filter(|each| each.definition.kind == SnapshotKind::Manual).count();
-            result = match find_snapshot(&snapshots, name.as_bytes()) {
-                _ if snapshots.iter().any(|each| each.definition.id == id) => return None,
-                Some(_) => Err(Error::AlreadyExists),
-                None if manual_count >= MAX_MANUAL_SNAPSHOT_COUNT => Err(Error::TooManySnapshots),
-                None if store.shards.is_out_of_space(ShardId::TOPOLOGY) => Err(Error::MetadataDiskFull),
-                None => Ok(()),
-            };
-            let (created_at, owner_uid) = (store.router.runtime.get_wall_time(), user.get_uid());
+            match find_snapshot(&snapshots, name.as_bytes()) {
+                _ if snapshots.iter().any(|each| each.definition.id == id) => return Ok(None),
+                Some(_) => return Err(Error::AlreadyExists),
+                None if manual_count >= MAX_MANUAL_SNAPSHOT_COUNT => return Err(Error::TooManySnapshots),
+                None if store.shards.is_out_of_space(ShardId::TOPOLOGY) => return Err(Error::MetadataDiskFull),
+                None => {}
+            }
+            let (created_at, kind, origin) = (store.router.runtime.get_wall_time(), SnapshotKind::Manual, store.site);
             let expires_at = lifetime.and_then(|lifetime| created_at.checked_add(lifetime.as_nanos().try_into().ok()?));
-            let (name, kind, origin) = (name.into(), SnapshotKind::Manual, store.site);
-            let definition = SnapshotDefinition { id, name, kind, origin, owner_uid, created_at, expires_at };
-            result.is_ok().then_some(SnapshotEvent::Create(definition))
+            Ok(Some(SnapshotEvent::Create(SnapshotDefinition {
+                id,
+                name,
+                kind,
+                origin,
+                owner_uid,
+                created_at,
+                expires_at,
+            })))
         };
-        store.change_snapshots(choose_event).await?;
-        result?;
+        self.store.change_snapshots(choose_event).await??;
         Ok(Reply::Snapshots(self.list_snapshots().await?.into_iter().filter(|each| each.definition.id == id).collect()))
     }
 
     async fn delete_snapshot(&self, user: &User, id: u64) -> SnapshotResult<Reply> {
-        let mut is_permitted = true;
-        let choose_event = |snapshots: Vec<Snapshot>| {
-            let definition = snapshots.into_iter().map(|snapshot| snapshot.definition).find(|each| each.id == id)?;
-            is_permitted = user.is_root() || user.get_uid() == definition.owner_uid;
-            is_permitted.then_some(SnapshotEvent::Delete(definition))
+        let (is_root, uid) = (user.is_root(), user.get_uid());
+        let choose_event = move |snapshots: Vec<Snapshot>| match snapshots
+            .into_iter()
+            .map(|snapshot| snapshot.definition)
+            .find(|each| each.id == id)
+        {
+            Some(definition) if !is_root && uid != definition.owner_uid => Err(Error::NotPermitted),
+            definition => Ok(definition.map(SnapshotEvent::Delete)),
         };
-        self.store.change_snapshots(choose_event).await?;
-        Ok(is_permitted.then_some(Reply::Done).ok_or(Error::NotPermitted)?)
+        self.store.change_snapshots(choose_event).await??;
+        Ok(Reply::Done)
+    }
+
+    async fn list_snapshot_statuses(&self) -> SnapshotResult<Vec<SnapshotStatus>> {
+        let (snapshots, incomplete) = (self.list_snapshots().await?, self.store.shards.list_incomplete_snapshots());
+        let describe_snapshot = |snapshot: Snapshot| SnapshotStatus {
+            is_complete: !incomplete.contains(&snapshot.timestamp),
+            space: self.state.snapshot_space.get_space(&snapshot),
+            snapshot,
+        };
+        Ok(snapshots.into_iter().map(describe_snapshot).collect())
     }
 }
 

@@ -1,11 +1,12 @@
-//! Takes scheduled snapshots, and deletes those that have expired or take needed space. It runs on the topology leader.
+//! Takes scheduled snapshots, and deletes those that have expired or fill the metadata disk. It runs on the topology leader.
 
 use std::collections::BTreeSet;
+use std::convert::Infallible;
 use std::rc::Rc;
 use std::time::Duration;
 
 use pandofs_protocol::{Snapshot, SnapshotDefinition, SnapshotKind};
-use pandofs_store::{SnapshotEvent, Store, StoreError};
+use pandofs_store::{SnapshotEvent, Store};
 use pandofs_transport::{ShardId, SiteId};
 use time::UtcDateTime;
 
@@ -19,27 +20,26 @@ pub(crate) async fn maintain_snapshots(store: Rc<Store>, has_schedule: bool) {
     let runtime = &store.router.runtime;
     loop {
         runtime.sleep(CHECK_INTERVAL).await;
-        let choose_event = |snapshots: Vec<Snapshot>| {
-            let (now, is_full) = (runtime.get_wall_time(), store.shards.is_out_of_space(ShardId::TOPOLOGY));
-            let expired = find_expired(&snapshots, now).or(list_scheduled(&snapshots).next().filter(|_| is_full));
-            let create = || create_due_snapshot(&snapshots, store.site, now).filter(|_| has_schedule && !is_full);
-            expired.cloned().map(SnapshotEvent::Delete).or_else(|| create().map(SnapshotEvent::Create))
-        };
-        if store.shards.is_leading(ShardId::TOPOLOGY) && choose_event(store.shards.list_snapshots()).is_some() {
-            // The next check repeats a failed change.
-            let _ = store.change_snapshots(choose_event).await;
+        while store.shards.is_leading(ShardId::TOPOLOGY)
+            && choose_event(&store, &store.shards.list_snapshots(), has_schedule).is_some()
+        {
+            let (owned_store, is_full) = (store.clone(), store.shards.is_out_of_space(ShardId::TOPOLOGY));
+            let choose = move |snapshots: Vec<Snapshot>| {
+                Ok::<_, Infallible>(choose_event(&owned_store, &snapshots, has_schedule))
+            };
+            // The next check repeats a failed change. A deletion takes time to free space.
+            if store.change_snapshots(choose).await.is_err() || is_full {
+                break;
+            }
         }
     }
 }
 
-/// For a site whose disks are filling, deletes the oldest scheduled snapshot, or with `is_full` the older half.
-pub(crate) async fn free_scheduled_snapshots(store: &Store, is_full: bool) -> Result<(), StoreError> {
-    let scheduled = Vec::from_iter(list_scheduled(&store.shards.list_snapshots()).cloned());
-    for definition in scheduled.iter().take(if is_full { scheduled.len().div_ceil(2) } else { 1 }) {
-        tracing::warn!("deleting the scheduled snapshot {} to free disk space", definition.name);
-        store.change_snapshots(|_| Some(SnapshotEvent::Delete(definition.clone()))).await?;
-    }
-    Ok(())
+fn choose_event(store: &Store, snapshots: &[Snapshot], has_schedule: bool) -> Option<SnapshotEvent> {
+    let (now, is_full) = (store.router.runtime.get_wall_time(), store.shards.is_out_of_space(ShardId::TOPOLOGY));
+    let expired = find_expired(snapshots, now).or(list_scheduled(snapshots).next().filter(|_| is_full));
+    let create = || create_due_snapshot(snapshots, store.site, now).filter(|_| has_schedule && !is_full);
+    expired.cloned().map(SnapshotEvent::Delete).or_else(|| create().map(SnapshotEvent::Create))
 }
 
 fn list_scheduled(snapshots: &[Snapshot]) -> impl Iterator<Item = &SnapshotDefinition> {

@@ -14,7 +14,7 @@ use pandofs_admin::{CopyReport, TreeChange};
 use pandofs_client::FileTime;
 use pandofs_dev::UsageError;
 use pandofs_fuse::{SnapshotCommand, SnapshotOutput};
-use pandofs_protocol::{MAX_SNAPSHOT_NAME_BYTES, SnapshotDefinition, SnapshotKind, validate_snapshot_name};
+use pandofs_protocol::{MAX_SNAPSHOT_NAME_BYTES, SnapshotKind, SnapshotStatus, validate_snapshot_name};
 use serde::Serialize;
 use serde_json::json;
 
@@ -159,10 +159,14 @@ struct SnapshotRow {
     time: String,
     owner: String,
     expires: Option<String>,
+    is_complete: bool,
+    exclusive_bytes: Option<u64>,
+    measured_at: Option<String>,
 }
 
 impl SnapshotRow {
-    fn new((definition, site): (SnapshotDefinition, String)) -> Self {
+    fn new((SnapshotStatus { snapshot, is_complete, space }, site): (SnapshotStatus, String)) -> Self {
+        let definition = snapshot.definition;
         let format_nanoseconds = |time| format_time(FileTime::from_nanoseconds(time));
         let user = User::from_uid(Uid::from_raw(definition.owner_uid)).ok().flatten();
         Self {
@@ -172,6 +176,9 @@ impl SnapshotRow {
             time: format_nanoseconds(definition.created_at),
             owner: user.map_or(definition.owner_uid.to_string(), |user| user.name),
             expires: definition.expires_at.map(format_nanoseconds),
+            is_complete,
+            exclusive_bytes: space.map(|space| space.exclusive_bytes),
+            measured_at: space.map(|space| format_nanoseconds(space.measured_at)),
         }
     }
 }
@@ -204,10 +211,16 @@ impl UserSnapshotCommand {
             Self::List(mount) if mount.json => print_json(&mount.query_snapshots(SnapshotCommand::List)?),
             Self::List(mount) => {
                 let format_row = |row: SnapshotRow| {
-                    [row.name, row.kind.into(), row.site, row.time, row.owner, row.expires.unwrap_or("-".into())]
+                    let (expires, is_complete) =
+                        (row.expires.unwrap_or("-".into()), if row.is_complete { "yes" } else { "no" });
+                    let size = row.exclusive_bytes.map_or("-".into(), |byte_count| HumanBytes(byte_count).to_string());
+                    [row.name, row.kind.into(), row.site, row.time, row.owner, expires, is_complete.into(), size]
                 };
                 let rows = mount.query_snapshots(SnapshotCommand::List)?.into_iter().map(format_row);
-                print_line(format_table(["NAME", "KIND", "SITE", "TIME", "OWNER", "EXPIRES"], rows))
+                print_line(format_table(
+                    ["NAME", "KIND", "SITE", "TIME", "OWNER", "EXPIRES", "COMPLETE", "EXCLUSIVE"],
+                    rows,
+                ))
             }
             Self::Diff { path, from, to, json } => {
                 let tree = TreePath::resolve(&path)?;

@@ -269,7 +269,8 @@ impl Fetcher {
         }
         if !is_own_point || self.is_unobtainable(version).await {
             probe!("store.point_version_unobtainable");
-            class.queue.borrow_mut().record_unobtainable(VersionKey { position: version.timestamp, subject });
+            let is_freed = is_own_point && self.is_missing_at_origin(version.descriptor.clone()).await;
+            class.queue.borrow_mut().record_unobtainable(VersionKey { position: version.timestamp, subject }, is_freed);
         }
         Attempt::Failed
     }

@@ -99,8 +99,8 @@ impl Queue {
         self.update_item(key, |item| (item.is_fetched, item.needed_until) = (true, 0));
     }
 
-    pub fn record_unobtainable(&mut self, key: VersionKey) {
-        self.ledger.record_unobtainable_version(key);
+    pub fn record_unobtainable(&mut self, key: VersionKey, is_freed: bool) {
+        self.ledger.record_unobtainable_version(key, is_freed);
         self.update_item(key, |item| item.is_unobtainable = true);
     }
 

@@ -3,26 +3,33 @@
 //! The creation or deletion of a manual snapshot travels as an *event* in a merge record of the topology stream. A cut that has a
 //! creation ends at its timestamp for all origins, and the merge pins its own commit. So another site's copy has everything that
 //! the creator had, and no remote operation that followed the creation.
+//!
+//! Every change is part of a job, because a snapshot is also a recovery point of each origin until the site holds its file data.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use bytes::Bytes;
 use futures_util::future::try_join_all;
+use pandofs_data_sync::RecoveryPoints;
 use pandofs_runtime::codec::{Extensions, decode, encode};
 use pandofs_runtime::probe;
 use pandofs_transport::{Service, ShardId, SiteId};
 use pandofs_types::{Snapshot, SnapshotDefinition, SnapshotKind};
 use serde::{Deserialize, Serialize};
+use tokio::sync::oneshot;
 
 use super::{RetainedHistory, RetentionOwner, create_retention_write};
 use crate::replication::log::Item;
 use crate::shard::rows::{SNAPSHOT_PREFIX, decode_stored};
 use crate::transaction::body::scan_prefix;
-use crate::{LockId, Shards, Store, StoreError, VersionVector, Write, WriteBatch};
+use crate::{Shards, Store, StoreError, VersionVector, Write, WriteBatch};
 
 /// Follows the vector of a merge record, and precedes its event.
 const EVENT_SUFFIX: u8 = 1;
 const CLOCK_QUERY_TIMEOUT: Duration = Duration::from_secs(2);
+/// Ends the wait of a request whose leader has been deposed.
+const JOB_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// This is a streamed format.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -37,30 +44,35 @@ impl SnapshotEvent {
         (suffix == EVENT_SUFFIX).then_some(event)
     }
 
-    /// Adds the effect of the event to the `writes` of a transaction with `timestamp`, after which the site has `merged`.
-    pub(crate) fn append_writes(&self, timestamp: u64, merged: &VersionVector, writes: &mut WriteBatch) {
+    /// The merge record with which a site that has `merged` publishes the event.
+    pub(crate) fn encode_item(&self, timestamp: u64, merged: &VersionVector) -> Bytes {
+        let (payload, mut buffer) = (encode(&(merged, EVENT_SUFFIX, self)), Vec::new());
+        Item { timestamp, is_merge_record: true, payload, attachment: None }.encode(&mut buffer);
+        buffer.into()
+    }
+
+    /// Whether other sites apply it too.
+    pub(crate) fn is_published(&self) -> bool {
         let (Self::Create(definition) | Self::Delete(definition)) = self;
-        let key = Bytes::from([SNAPSHOT_PREFIX, &definition.id.to_be_bytes()].concat());
-        let mut retained = RetainedHistory::default();
-        if matches!(self, Self::Create(_)) {
-            let snapshot = Snapshot { definition: definition.clone(), timestamp };
-            writes.push(Write::Put {
-                key,
-                value: encode(&SnapshotRow { snapshot, merged: merged.clone(), extensions: Extensions::default() }),
-            });
-            retained.pins.push(timestamp);
-        } else {
-            writes.push(Write::Delete { key });
-        }
-        writes.push(create_retention_write(RetentionOwner::Snapshot(definition.id), &retained));
+        definition.kind == SnapshotKind::Manual
+    }
+
+    pub(crate) fn get_created_kind(&self) -> Option<SnapshotKind> {
+        if let Self::Create(definition) = self { Some(definition.kind) } else { None }
     }
 }
 
 #[derive(Serialize, Deserialize)]
 struct SnapshotRow {
     snapshot: Snapshot,
-    merged: VersionVector,
     extensions: Extensions,
+}
+
+/// A change that waits for the topology leader's next job.
+pub(crate) struct SnapshotRequest {
+    /// Takes the site's snapshots.
+    pub choose_event: Box<dyn FnOnce(Vec<Snapshot>) -> Option<SnapshotEvent>>,
+    pub result: oneshot::Sender<Result<(), StoreError>>,
 }
 
 /// Ends the cut from `after` to `through` at its first creation, and returns the events that remain in it. `events` have their
@@ -81,46 +93,70 @@ pub(crate) fn end_cut_at_snapshot<'a>(
 }
 
 impl Shards {
-    fn load_snapshot_rows(&self) -> impl Iterator<Item = SnapshotRow> + use<> {
-        let rows = scan_prefix(&self.get_replica(ShardId::TOPOLOGY).borrow().table, SNAPSHOT_PREFIX);
-        rows.into_iter().map(|(_, value)| decode_stored(&value))
-    }
-
     /// Oldest first, in an order that all sites share. The node must hold a replica of the topology shard.
     pub fn list_snapshots(&self) -> Vec<Snapshot> {
-        let mut snapshots = Vec::from_iter(self.load_snapshot_rows().map(|row| row.snapshot));
+        let rows = scan_prefix(&self.get_replica(ShardId::TOPOLOGY).borrow().table, SNAPSHOT_PREFIX);
+        let mut snapshots = Vec::from_iter(rows.iter().map(|(_, value)| decode_stored::<SnapshotRow>(value).snapshot));
         snapshots.sort_by_key(|Snapshot { definition, .. }| (definition.created_at, definition.id));
         snapshots
+    }
+
+    /// The timestamps of the snapshots of which the site can lack file data.
+    pub fn list_incomplete_snapshots(&self) -> BTreeSet<u64> {
+        self.load_recovery_points().values().flat_map(RecoveryPoints::list_incomplete_snapshots).collect()
+    }
+
+    /// Adds the effects of `events` to the `writes` of a job with `timestamp`. If there are any, it returns the timestamps of the
+    /// snapshots that exist after the job.
+    pub(crate) fn apply_snapshot_events(
+        &self,
+        events: &[SnapshotEvent],
+        timestamp: u64,
+        writes: &mut WriteBatch,
+    ) -> Option<BTreeSet<u64>> {
+        events.first()?;
+        let mut timestamps =
+            BTreeMap::from_iter(self.list_snapshots().iter().map(|each| (each.definition.id, each.timestamp)));
+        for event @ (SnapshotEvent::Create(definition) | SnapshotEvent::Delete(definition)) in events {
+            let key = Bytes::from([SNAPSHOT_PREFIX, &definition.id.to_be_bytes()].concat());
+            let mut retained = RetainedHistory::default();
+            if matches!(event, SnapshotEvent::Create(_)) {
+                let snapshot = Snapshot { definition: definition.clone(), timestamp };
+                writes.push(Write::Put {
+                    key,
+                    value: encode(&SnapshotRow { snapshot, extensions: Extensions::default() }),
+                });
+                retained.pins.push(timestamp);
+                timestamps.insert(definition.id, timestamp);
+            } else {
+                writes.push(Write::Delete { key });
+                timestamps.remove(&definition.id);
+            }
+            writes.push(create_retention_write(RetentionOwner::Snapshot(definition.id), &retained));
+        }
+        Some(timestamps.into_values().collect())
     }
 }
 
 impl Store {
-    /// Commits the event, if any, that `choose_event` derives from the site's snapshots. This node must lead the topology shard. A
-    /// new snapshot has every transaction that was acknowledged before the call.
-    pub async fn change_snapshots(
+    /// Commits the event, if any, that `choose_event` derives from the site's snapshots, or returns its error. This node must lead
+    /// the topology shard. A new snapshot has every transaction that was acknowledged before the call.
+    pub async fn change_snapshots<E: 'static>(
         &self,
-        choose_event: impl FnOnce(Vec<Snapshot>) -> Option<SnapshotEvent>,
-    ) -> Result<(), StoreError> {
+        choose_event: impl FnOnce(Vec<Snapshot>) -> Result<Option<SnapshotEvent>, E> + 'static,
+    ) -> Result<Result<(), E>, StoreError> {
         // The replies raise the clock above all commit timestamps.
         let query_clock =
             |shard| self.router.call_leader::<_, ()>(self.site, shard, Service::Leadership, &(), CLOCK_QUERY_TIMEOUT);
         try_join_all(self.router.layout.list_shards().map(query_clock)).await.map_err(|_| StoreError::Aborted)?;
-        let transaction = self.transactions.begin_shard_transaction(ShardId::TOPOLOGY).await?;
-        transaction.leader.confirm_leadership().await?;
-        // No merge commits meanwhile, so the merged vector is that of the snapshot.
-        transaction.wait_for_lock(LockId::JOB).await?;
-        let Some(event) = choose_event(self.shards.list_snapshots()) else { return Ok(()) };
-        let (SnapshotEvent::Create(definition) | SnapshotEvent::Delete(definition)) = &event;
-        let (merged, timestamp) = (self.shards.load_merge_state().merged, self.router.clock.generate_timestamp());
-        let (mut writes, mut items) = (WriteBatch::default(), Vec::new());
-        event.append_writes(timestamp, &merged, &mut writes);
-        if definition.kind == SnapshotKind::Manual {
-            if transaction.leader.streams.directive.borrow().is_refused {
-                return Err(StoreError::SiteRefused);
-            }
-            let payload = encode(&(&merged, EVENT_SUFFIX, &event));
-            Item { timestamp, is_merge_record: true, payload, attachment: None }.encode(&mut items);
-        }
-        transaction.commit_with_items(timestamp, writes, items.into()).await
+        self.shards.get_leader(ShardId::TOPOLOGY)?;
+        let ((error_sender, mut error), (result, receiver)) = (oneshot::channel(), oneshot::channel());
+        let choose_event =
+            Box::new(|snapshots| choose_event(snapshots).map_err(|error| error_sender.send(error)).ok().flatten());
+        self.replication.snapshot_requests.borrow_mut().push(SnapshotRequest { choose_event, result });
+        let Ok(Ok(result)) = self.router.runtime.run_with_timeout(JOB_TIMEOUT, receiver).await else {
+            return Err(StoreError::OutcomeUnknown);
+        };
+        result.map(|()| error.try_recv().map_or(Ok(()), Err))
     }
 }

@@ -29,6 +29,7 @@ use self::verification::Verification;
 use crate::Shards;
 use crate::attachment::AuditValidity;
 use crate::flow_control::intake::Intake;
+use crate::history::catalog::SnapshotRequest;
 
 pub(crate) struct Replication {
     shards: Rc<Shards>,
@@ -37,6 +38,8 @@ pub(crate) struct Replication {
     pub retire_request: Cell<Option<RetireRequest>>,
     /// Likewise. The origin whose recovery window an administrator has given up.
     pub release_request: Cell<Option<SiteId>>,
+    /// Likewise.
+    pub snapshot_requests: RefCell<Vec<SnapshotRequest>>,
     pub audit_validity: RefCell<AuditValidity>,
     /// Indexed by shard.
     pub commit_times: Vec<RefCell<CommitTimes>>,
@@ -57,6 +60,7 @@ impl Replication {
             gossip: RefCell::default(),
             retire_request: Cell::new(None),
             release_request: Cell::new(None),
+            snapshot_requests: RefCell::default(),
             round_trips,
             verification: Verification::default(),
         })

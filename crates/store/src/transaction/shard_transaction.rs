@@ -1,9 +1,8 @@
-//! A transaction that a shard's leader runs on its own rows, for background work. It publishes no operation, and waits for
-//! a lock only while it holds none, so it cannot deadlock with a job or a call.
+//! A transaction that a shard's leader runs on its own rows, for background work. It publishes nothing, and never waits
+//! for a lock, so it cannot deadlock with a job or a call.
 
 use std::rc::Rc;
 
-use bytes::Bytes;
 use pandofs_storage::Table;
 use pandofs_transport::ShardId;
 
@@ -16,7 +15,7 @@ use crate::{LockId, LockMode, StoreError, WriteBatch};
 /// Dropping it releases its locks, unless its commit is proposed.
 pub struct ShardTransaction<'a> {
     manager: &'a TransactionManager,
-    pub(crate) leader: Rc<Leader>,
+    leader: Rc<Leader>,
     id: TransactionId,
     token: Token,
 }
@@ -36,11 +35,6 @@ impl ShardTransaction<'_> {
         self.leader.try_lock(self.id, lock, LockMode::Exclusive)
     }
 
-    /// Takes the first lock of this transaction exclusively.
-    pub(crate) async fn wait_for_lock(&self, lock: LockId) -> Result<(), StoreError> {
-        self.leader.wait_for_lock(self.id, lock, LockMode::Exclusive).await
-    }
-
     /// The committed rows. Never write to it.
     pub fn get_table(&self) -> &Table {
         &self.leader.table
@@ -48,18 +42,8 @@ impl ShardTransaction<'_> {
 
     /// Fails without an effect if the locks have expired.
     pub async fn commit(self, writes: WriteBatch) -> Result<(), StoreError> {
-        self.commit_with_items(self.leader.clock.generate_timestamp(), writes, Bytes::new()).await
-    }
-
-    /// `timestamp` was generated after the locks were taken, and is that of the stream `items`.
-    pub(crate) async fn commit_with_items(
-        &self,
-        timestamp: u64,
-        writes: WriteBatch,
-        items: Bytes,
-    ) -> Result<(), StoreError> {
-        let branch = (self.leader.shard, self.token, Effects { writes, items, ..Effects::default() });
-        self.manager.commit_branches(self.id, timestamp, vec![branch]).await
+        let branch = (self.leader.shard, self.token, Effects { writes, ..Effects::default() });
+        self.manager.commit_branches(self.id, self.leader.clock.generate_timestamp(), vec![branch]).await
     }
 }
 

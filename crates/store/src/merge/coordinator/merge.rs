@@ -100,7 +100,7 @@ impl Coordinator {
         let state = MergeState { merged: cut.through.clone(), ..state };
         self.poller.directive.borrow_mut().cut_start = cut.through.clone();
         let mut job = self.start_job(JobKind::Merge, cut.shards.clone(), state).await?;
-        job.snapshot_events.clone_from(&cut.snapshot_events);
+        job.point_changes.snapshot_events.clone_from(&cut.snapshot_events);
         job.description.has_backlog = cut.is_partial();
         job.point_changes.marker_origins.clone_from(&cut.marker_origins);
         job.run_step().await;

@@ -16,7 +16,7 @@ use crate::merge::job::CallCounts;
 use crate::merge::poll::Directive;
 use crate::replication::gossip::Gossip;
 use crate::shard::rows::{MergeState, encode_recovery_key};
-use crate::{RetainedHistory, RetentionOwner, Shards, Write, WriteBatch, create_retention_write};
+use crate::{RetainedHistory, RetentionOwner, Shards, SnapshotEvent, Write, WriteBatch, create_retention_write};
 
 /// By origin.
 pub(super) type SitePoints = BTreeMap<SiteId, RecoveryPoints>;
@@ -58,13 +58,15 @@ pub(super) struct PointChanges {
     points: SitePoints,
     /// Those at whose markers the cut of the job stops.
     pub marker_origins: Vec<SiteId>,
+    /// The snapshots that the job creates and deletes.
+    pub snapshot_events: Vec<SnapshotEvent>,
     /// The origin whose window an administrator has released.
     released_origin: Option<SiteId>,
 }
 
 impl PointChanges {
     fn new(points: SitePoints) -> Self {
-        Self { points, marker_origins: Vec::new(), released_origin: None }
+        Self { points, marker_origins: Vec::new(), snapshot_events: Vec::new(), released_origin: None }
     }
 
     /// The writes of a job that commits at `timestamp`. Raises the complete positions of `state`, which the job stores.
@@ -76,14 +78,19 @@ impl PointChanges {
         timestamp: u64,
     ) -> WriteBatch {
         let (stored, mut writes) = (shards.load_recovery_points(), WriteBatch::default());
+        let snapshot_timestamps = shards.apply_snapshot_events(&self.snapshot_events, timestamp, &mut writes);
         for (origin, mut points) in self.points.clone() {
             state.complete.raise(origin, points.get_window().complete.position);
             points.record_job(CommittedJob {
                 state: RecoveryPoint { position: state.merged.get(origin), timestamp },
                 has_operations: calls.0.get(&origin).is_some_and(|&call_count| call_count > 0),
                 is_at_marker: self.marker_origins.contains(&origin),
+                snapshot: self.snapshot_events.iter().find_map(SnapshotEvent::get_created_kind),
                 retirement: get_retirement_phase(state, origin),
             });
+            if let Some(timestamps) = &snapshot_timestamps {
+                points.retain_snapshots(|timestamp| timestamps.contains(&timestamp));
+            }
             if points != stored[&origin] {
                 writes.push(Write::Put { key: &encode_recovery_key(origin)[..], value: &encode(&points) });
             }

@@ -16,6 +16,7 @@ use super::Coordinator;
 use super::failures::JobError;
 use super::poller::Poller;
 use super::recovery::PointChanges;
+use crate::history::catalog::SnapshotEvent;
 use crate::merge::Merges;
 use crate::merge::delivery::Batch;
 use crate::merge::job::{JobDescription, JobTotals, Round, StepError, StepReply, StepRequest};
@@ -48,7 +49,8 @@ pub(super) struct RunningJob {
     pub point_changes: PointChanges,
     state: MergeState,
     step_timeout: Duration,
-    pub snapshot_events: Vec<crate::SnapshotEvent>,
+    /// The event of this site that the job appends to the topology stream.
+    published_event: Option<SnapshotEvent>,
     has_steps: bool,
     tokens: BTreeMap<ShardId, Token>,
     /// For each step that has not started.
@@ -87,7 +89,7 @@ impl Coordinator {
             point_changes: self.take_point_changes(),
             state,
             step_timeout: self.step_timeout,
-            snapshot_events: Vec::new(),
+            published_event: None,
             has_steps: !shards.is_empty(),
             tokens,
             mailboxes: [(0, shards.into_iter().map(|shard| (shard, Vec::new())).collect())].into(),
@@ -116,6 +118,11 @@ impl Coordinator {
 }
 
 impl RunningJob {
+    pub fn set_local_snapshot_event(&mut self, event: Option<SnapshotEvent>) {
+        self.published_event = event.clone().filter(SnapshotEvent::is_published);
+        self.point_changes.snapshot_events.extend(event);
+    }
+
     pub async fn run_remaining_steps(&mut self) {
         while !self.mailboxes.is_empty() && self.result.is_ok() {
             self.run_step().await;
@@ -257,10 +264,13 @@ impl RunningJob {
         // A cut without operations adds no dependency, and a record of it would keep the sites merging for ever.
         let needs_record = is_marker || call_counts.get_maximum() > 0;
         let items = if needs_record { Item::encode_merge_record(timestamp, merged, is_marker) } else { Bytes::new() };
+        let items = match &self.published_event {
+            Some(event) => [items, event.encode_item(timestamp, merged)].concat().into(),
+            None => items,
+        };
         let mut state = self.state.clone();
         let mut writes = self.point_changes.create_writes(&self.merges.shards, &mut state, call_counts, timestamp);
         writes.push(Write::Put { key: MERGE_STATE_KEY, value: &encode(&state) });
-        self.snapshot_events.iter().for_each(|event| event.append_writes(timestamp, merged, &mut writes));
         let mut branches: Vec<_> =
             self.tokens.iter().map(|(&shard, &token)| (shard, token, Effects::default())).collect();
         branches[ShardId::TOPOLOGY.to_index()].2 = Effects { writes, items, ..Effects::default() };

@@ -5,7 +5,7 @@
 //! | What a seed selects | `scenario`, `random` |
 //! | What happens in a run | `workload`, `faults`, `membership`, `site_change`, `stale_maps` |
 //! | What is checked at every commit | `recorder`, `history_reads`, `replay` |
-//! | What is checked after the faults | `convergence`, `workload` |
+//! | What is checked after the faults | `convergence`, `workload`, `named_snapshots` |
 //! | Separate runs that check the lag, `sync` and retirement | `recovery` |
 //! | What many runs have reached | `coverage`, `summary` |
 
@@ -14,6 +14,7 @@ mod coverage;
 mod faults;
 mod history_reads;
 mod membership;
+mod named_snapshots;
 mod random;
 mod recorder;
 mod recovery;
@@ -28,7 +29,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 pub use coverage::PROBES;
-use futures_util::future::{OptionFuture, join, join5};
+use futures_util::future::{OptionFuture, join3, join5};
 use pandofs_runtime::probe::ARE_PROBES_ENABLED;
 use pandofs_runtime_sim::Simulation;
 use pandofs_server::SimulatedCluster;
@@ -39,6 +40,7 @@ use crate::convergence::{wait_for_collection, wait_for_convergence};
 use crate::faults::{FaultInjector, restart_node};
 use crate::history_reads::HistoryReader;
 use crate::membership::{finish_replacement, start_replacement};
+use crate::named_snapshots::SnapshotChecker;
 use crate::recorder::Recorder;
 use crate::scenario::{Scenario, SiteChange};
 use crate::site_change::{destroy_last_site, retire_last_site, run_changing_site};
@@ -91,7 +93,8 @@ pub fn run_seed(seed: u64) -> Outcome {
         let replacement = scenario.replacing_site.map(|site| start_replacement(&cluster, site, end_time));
         let (calls, snapshots) = (workloads.run(&recorder, end_time), recorder.sample_snapshots(&cluster, end_time));
         let history_reader = HistoryReader::new(&cluster, &recorder);
-        let snapshots = join(snapshots, history_reader.run_steps(end_time));
+        let snapshot_checker = SnapshotChecker::new(&cluster, &scenario);
+        let snapshots = join3(snapshots, history_reader.run_steps(end_time), snapshot_checker.run_steps(end_time));
         let site_change = run_changing_site(&cluster, &scenario, &workloads, end_time);
         let (heal_time, import_time, drained_node, ..) =
             join5(faults, site_change, OptionFuture::from(replacement), calls, snapshots).await;
@@ -123,7 +126,9 @@ pub fn run_seed(seed: u64) -> Outcome {
         history_reader.record_final_reads().await;
         // After `sync`, each site must hold all file data by itself.
         simulation.partition_sites(&Vec::from_iter(sites.chunks(1)));
-        join(workloads.check_final_trees(&cluster, &sites), recorder.record_final_snapshots(&cluster)).await;
+        let (trees, named_snapshots) =
+            (workloads.check_final_trees(&cluster, &sites), snapshot_checker.check_final_snapshots());
+        join3(trees, named_snapshots, recorder.record_final_snapshots(&cluster)).await;
 
         let (histories, probe_counts) = recorder.finish();
         let check_history = |history| replay::check_history(&cluster.layout, history, &workloads.ledgers);

@@ -43,6 +43,8 @@ pub struct Scenario {
     pub ends_with_power_loss: bool,
     /// Whether the run continues until no tombstone is left.
     pub waits_for_collection: bool,
+    /// Whether the sites create, read and delete named snapshots during the faults.
+    pub takes_snapshots: bool,
 }
 
 impl Scenario {
@@ -82,6 +84,7 @@ impl Scenario {
             ends_with_power_loss: random.generate_bool(20),
             waits_for_collection: random.generate_bool(25),
             wan_megabits_per_second: random.choose(&[None, None, Some(2), Some(5), Some(50)]),
+            takes_snapshots: random.generate_bool(40),
         }
     }
 

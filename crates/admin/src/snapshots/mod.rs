@@ -68,25 +68,30 @@ impl AdminClient {
     }
 
     /// The state of the live `directory` in `snapshot`.
-    pub async fn enter_snapshot(&self, snapshot: &Snapshot, directory: Inode) -> Result<SnapshotFile, Error> {
-        self.resolve_snapshot_file(SnapshotCall::Enter { directory, timestamp: snapshot.timestamp }).await
+    pub async fn enter_snapshot(&self, snapshot: &Snapshot, directory: Inode) -> Result<SnapshotInode, Error> {
+        let call = SnapshotCall::Enter { directory, timestamp: snapshot.timestamp };
+        expect_reply!(self.send_snapshot_call(call).await?, SnapshotInode)
     }
 
-    pub async fn look_up_in_snapshot(&self, parent: &SnapshotFile, name: Bytes) -> Result<SnapshotFile, Error> {
-        self.resolve_snapshot_file(SnapshotCall::Lookup {
-            parent: parent.reference,
-            is_split: parent.attributes.is_split,
-            name,
-        })
-        .await
+    pub async fn look_up_in_snapshot(&self, parent: &SnapshotFile, name: Bytes) -> Result<SnapshotInode, Error> {
+        let call = SnapshotCall::Lookup { parent: parent.reference, is_split: parent.attributes.is_split, name };
+        expect_reply!(self.send_snapshot_call(call).await?, SnapshotInode)
     }
 
-    async fn resolve_snapshot_file(&self, call: SnapshotCall) -> Result<SnapshotFile, Error> {
-        let reference = expect_reply!(self.send_snapshot_call(call).await?, SnapshotInode)?;
+    pub async fn fetch_snapshot_file(&self, reference: SnapshotInode) -> Result<SnapshotFile, Error> {
         Ok(SnapshotFile {
             reference,
             attributes: self.read_snapshot_file(reference, AccessMask::NONE).await?.attributes,
         })
+    }
+
+    /// The file of `snapshot` whose path from the root has `names`. It follows no symlink.
+    pub async fn resolve_snapshot_path(&self, snapshot: &Snapshot, names: &[Bytes]) -> Result<SnapshotFile, Error> {
+        let mut file = self.fetch_snapshot_file(self.enter_snapshot(snapshot, Inode::ROOT).await?).await?;
+        for name in names {
+            file = self.fetch_snapshot_file(self.look_up_in_snapshot(&file, name.clone()).await?).await?;
+        }
+        Ok(file)
     }
 
     pub async fn list_snapshot_page(&self, directory: &SnapshotFile, cursor: NameHash) -> Result<SnapshotPage, Error> {

@@ -34,7 +34,7 @@ pub struct TreeFile {
     id: FileId,
     pub attributes: Attributes,
     /// As in [`SourceFile`]. `None` if the user may not read them.
-    pub(super) contents: Option<(Bytes, Xattrs)>,
+    pub contents: Option<(Bytes, Xattrs)>,
 }
 
 impl TreeFile {
@@ -75,10 +75,7 @@ impl AdminClient {
                 }
                 return self.read_live_file(inode).await;
             };
-            let mut file = self.enter_snapshot(snapshot, Inode::ROOT).await?;
-            for name in names {
-                file = self.look_up_in_snapshot(&file, name.clone()).await?;
-            }
+            let file = self.resolve_snapshot_path(snapshot, names).await?;
             self.complete_file(
                 FileId::Snapshot(file.reference),
                 self.read_snapshot_file(file.reference, AccessMask::READ).await,
@@ -111,7 +108,7 @@ impl AdminClient {
         Ok(TreeFile { id, attributes, contents: None })
     }
 
-    pub(super) async fn list_children(&self, directory: &TreeFile) -> Result<BTreeMap<Bytes, TreeFile>, Error> {
+    pub async fn list_children(&self, directory: &TreeFile) -> Result<BTreeMap<Bytes, TreeFile>, Error> {
         let (mut entries, mut children) = (self.list_child_ids(directory).await?, BTreeMap::new());
         let shards = ShardMap::new(&self.get_router().layout);
         let get_shard = |(_, id): &(Bytes, FileId)| shards.get_home_shard(id.get_inode());

@@ -8,3 +8,4 @@ mod fixture;
 mod replaced_versions;
 mod restoration_races;
 mod site_loss;
+mod snapshots;

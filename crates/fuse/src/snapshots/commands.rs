@@ -149,6 +149,7 @@ impl Context {
     /// The snapshot includes the unsaved edits of this mount.
     async fn take_snapshot(&self, name: String, lifetime: Option<Duration>) -> Result<Snapshot, SnapshotFailure> {
         self.client.commit_all().await?;
+        self.mount.snapshots.known_snapshots.take();
         match self.get_admin_client().create_snapshot(&name, lifetime).await {
             Err(Error::Namespace(NamespaceError::AlreadyExists)) => Err(SnapshotFailure::DuplicateName(name)),
             result => Ok(result?),

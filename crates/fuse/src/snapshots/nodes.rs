@@ -7,8 +7,9 @@ use bytes::Bytes;
 use fuser::{Errno, INodeNo};
 use pandofs_admin::{SnapshotContent, SnapshotFile};
 use pandofs_client::{Attributes, FileKind, NameHash};
+use pandofs_protocol::{Snapshot, SnapshotInode};
+use pandofs_runtime::HashMap;
 use pandofs_runtime::hash::mix_bits;
-use pandofs_runtime::{HashMap, HashSet};
 use tokio::sync::Mutex;
 
 use crate::handles::HandleTable;
@@ -67,14 +68,22 @@ pub(crate) struct SnapshotState {
     created_node_count: Cell<u64>,
     pub(super) files: HandleTable<SnapshotContent>,
     pub(super) listings: HandleTable<Mutex<Listing>>,
-    /// The timestamps of the snapshots, and the monotonic time until which they count as existing.
-    pub(super) known_snapshots: RefCell<(HashSet<u64>, Duration)>,
+    /// The last list of snapshots, and the monotonic time until which they count as existing.
+    pub(super) known_snapshots: RefCell<(Vec<Snapshot>, Duration)>,
 }
 
 impl SnapshotState {
     /// The node and the id of its parent.
     pub(super) fn get_node(&self, INodeNo(id): INodeNo) -> Result<(SnapshotNode, INodeNo), Errno> {
         self.nodes.borrow().get(&id).map(|entry| (entry.node, INodeNo(entry.parent))).ok_or(Errno::ESTALE)
+    }
+
+    /// The file of `reference`, if the kernel has a node for it below `parent`.
+    pub(super) fn find_file(&self, INodeNo(parent): INodeNo, reference: SnapshotInode) -> Option<SnapshotFile> {
+        let id =
+            *self.node_ids.borrow().get(&(parent, compute_inode_number(reference.timestamp, reference.inode.0)))?;
+        let SnapshotNode::File(file) = self.nodes.borrow().get(&id)?.node else { return None };
+        (file.reference == reference).then_some(file)
     }
 
     pub(super) fn record_lookup(&self, INodeNo(parent): INodeNo, node: SnapshotNode) -> NodeId {

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use fuser::{Errno, FileAttr, FileHandle, FopenFlags, INodeNo, OpenFlags};
-use futures_util::future::join_all;
+use futures_util::future::{join_all, try_join_all};
 use pandofs_admin::{AdminClient, SnapshotFile};
 use pandofs_client::{AccessMask, Attributes, Error, FileKind, Inode, NameHash, NamespaceError};
 use pandofs_protocol::{Snapshot, Xattrs, find_snapshot};
@@ -40,7 +40,8 @@ impl<R: ListingReply> Reply for EntriesReply<R> {
 
 fn create_attribute_reply(node: &SnapshotNode, number: u64) -> TimedAttributes {
     let attributes = FileAttr { ino: INodeNo(number), ..to_file_attr(node.get_attributes()) };
-    TimedAttributes { attributes, attribute_timeout: Duration::ZERO, entry_timeout: Duration::ZERO }
+    let attribute_timeout = if matches!(node, SnapshotNode::File(_)) { CATALOG_TIMEOUT } else { Duration::ZERO };
+    TimedAttributes { attributes, attribute_timeout, entry_timeout: Duration::ZERO }
 }
 
 impl MountState {
@@ -57,19 +58,24 @@ impl Context {
     pub(super) async fn fetch_snapshots(&self) -> Result<Vec<Snapshot>, Error> {
         let deadline = self.client.get_runtime().get_monotonic_time() + CATALOG_TIMEOUT;
         let snapshots = self.get_admin_client().list_snapshots().await?;
-        self.mount.snapshots.known_snapshots.replace((snapshots.iter().map(|each| each.timestamp).collect(), deadline));
+        self.mount.snapshots.known_snapshots.replace((snapshots.clone(), deadline));
         Ok(snapshots)
+    }
+
+    /// Applies `select` to the recent list of snapshots, and to the current one unless that gives a result.
+    async fn select_snapshot<T>(&self, select: impl Fn(&[Snapshot]) -> Option<T>) -> Result<Option<T>, Error> {
+        let (known, now) = (&self.mount.snapshots.known_snapshots, self.client.get_runtime().get_monotonic_time());
+        let recent = if now < known.borrow().1 { select(&known.borrow().0) } else { None };
+        Ok(if recent.is_some() { recent } else { select(&self.fetch_snapshots().await?) })
     }
 
     /// Fails with `ESTALE` if the snapshot of the node is deleted.
     pub(super) async fn resolve_snapshot_node(&self, id: INodeNo) -> Result<SnapshotNode, Failure> {
-        let (known, (node, _)) = (&self.mount.snapshots.known_snapshots, self.mount.snapshots.get_node(id)?);
+        let (node, _) = self.mount.snapshots.get_node(id)?;
         let SnapshotNode::File(file) = node else { return Ok(node) };
-        let is_known = || known.borrow().0.contains(&file.reference.timestamp);
-        if !is_known() || known.borrow().1 <= self.client.get_runtime().get_monotonic_time() {
-            self.fetch_snapshots().await?;
-        }
-        Ok(is_known().then_some(node).ok_or(Errno::ESTALE)?)
+        let select =
+            |all: &[Snapshot]| all.iter().any(|each| each.timestamp == file.reference.timestamp).then_some(node);
+        Ok(self.select_snapshot(select).await?.ok_or(Errno::ESTALE)?)
     }
 
     async fn resolve_snapshot_file(&self, id: INodeNo) -> Result<SnapshotFile, Failure> {
@@ -108,19 +114,16 @@ impl Context {
     }
 
     async fn is_in_any_snapshot(&self, directory: Inode) -> Result<bool, Error> {
-        let (client, snapshots) = (self.get_admin_client(), self.fetch_snapshots().await?);
-        // The newest snapshot lacks a directory of an older one only if a merge has revived it.
-        let (older, newest) = snapshots.split_at(snapshots.len().saturating_sub(1));
-        for batch in [newest, older] {
-            for result in join_all(batch.iter().map(|snapshot| client.enter_snapshot(snapshot, directory))).await {
-                match result {
-                    Ok(_) | Err(Error::Namespace(NamespaceError::AccessDenied)) => return Ok(true),
-                    Err(Error::Namespace(_)) => {}
-                    Err(error) => return Err(error),
-                }
-            }
-        }
-        Ok(false)
+        let client = self.get_admin_client();
+        let has_directory = async |snapshot: &Snapshot| match client.enter_snapshot(snapshot, directory).await {
+            Ok(_) | Err(Error::Namespace(NamespaceError::AccessDenied)) => Ok(true),
+            Err(Error::Namespace(_)) => Ok(false),
+            Err(error) => Err(error),
+        };
+        let Some(newest) = self.select_snapshot(|all| all.last().cloned()).await? else { return Ok(false) };
+        // The list can be outdated, and a merge can have revived the directory of an older snapshot.
+        Ok(has_directory(&newest).await?
+            || try_join_all(self.fetch_snapshots().await?.iter().map(has_directory)).await?.contains(&true))
     }
 
     pub(super) async fn look_up_snapshot_entry(
@@ -128,14 +131,17 @@ impl Context {
         parent: INodeNo,
         name: Bytes,
     ) -> Result<DeferredValue<TimedAttributes>, Failure> {
-        let file = match self.resolve_snapshot_node(parent).await? {
-            SnapshotNode::File(directory) => self.get_admin_client().look_up_in_snapshot(&directory, name).await?,
+        let client = self.get_admin_client();
+        let reference = match self.resolve_snapshot_node(parent).await? {
+            SnapshotNode::File(directory) => client.look_up_in_snapshot(&directory, name).await?,
             SnapshotNode::Index(live) => {
-                let snapshots = self.fetch_snapshots().await?;
-                self.get_admin_client()
-                    .enter_snapshot(find_snapshot(&snapshots, &name).ok_or(Errno::ENOENT)?, live.inode)
-                    .await?
+                let snapshot = self.select_snapshot(|all| find_snapshot(all, &name).cloned()).await?;
+                client.enter_snapshot(&snapshot.ok_or(Errno::ENOENT)?, live.inode).await?
             }
+        };
+        let file = match self.mount.snapshots.find_file(parent, reference) {
+            Some(file) => file,
+            None => client.fetch_snapshot_file(reference).await?,
         };
         Ok(self.create_snapshot_entry(parent, SnapshotNode::File(file)))
     }
@@ -199,8 +205,10 @@ impl Context {
         let client = self.get_admin_client();
         let SnapshotNode::File(directory) = node else {
             let snapshots = self.fetch_snapshots().await?;
-            let results =
-                join_all(snapshots.iter().map(|each| client.enter_snapshot(each, node.get_attributes().inode))).await;
+            let enter_snapshot = async |snapshot| {
+                client.fetch_snapshot_file(client.enter_snapshot(snapshot, node.get_attributes().inode).await?).await
+            };
+            let results = join_all(snapshots.iter().map(enter_snapshot)).await;
             for (snapshot, result) in
                 snapshots.into_iter().zip(results).filter(|(_, result)| !matches!(result, Err(Error::Namespace(_))))
             {

@@ -16,6 +16,7 @@ use crate::output::{print_json, print_line};
 
 /// Take, list and delete snapshots, and restore files from them
 #[derive(Subcommand)]
+#[command(after_help = "Example:\n  pandofs snapshot create before-cleanup\n  cp .snapshot/before-cleanup/top.v .")]
 pub enum SnapshotCommand {
     #[command(flatten)]
     User(UserSnapshotCommand),

@@ -24,6 +24,7 @@ use crate::output::{escape_path, format_table, format_time, print_json, print_li
 #[derive(Subcommand)]
 pub enum UserSnapshotCommand {
     /// Take a snapshot of the whole tree, which each directory then shows as .snapshot/NAME
+    #[command(after_help = "Example:\n  pandofs snapshot create before-cleanup --expires 30d")]
     Create {
         #[arg(value_parser = parse_name)]
         name: String,
@@ -34,14 +35,17 @@ pub enum UserSnapshotCommand {
         mount: MountArguments,
     },
     /// List the snapshots of a mount's site, oldest first
+    #[command(after_help = "Example:\n  pandofs snapshot list /mnt/pandofs")]
     List(MountArguments),
     /// Delete a snapshot. A manual one is deleted at all sites
+    #[command(after_help = "Example:\n  pandofs snapshot delete before-cleanup")]
     Delete {
         name: String,
         #[command(flatten)]
         mount: MountArguments,
     },
     /// List what has changed in a file or tree since a snapshot
+    #[command(after_help = "Example:\n  pandofs snapshot diff /mnt/pandofs/project before-cleanup")]
     Diff {
         path: PathBuf,
         /// The earlier snapshot

@@ -1,0 +1,350 @@
+//! Named snapshots: what they keep, where their data goes, their disk space, and their schedule.
+
+use std::collections::BTreeMap;
+use std::pin::pin;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures_util::future::{join_all, select};
+use pandofs_admin::AdminClient;
+use pandofs_chunks::ChunkError;
+use pandofs_client::{AccessMask, AttributeChanges, Client, Credentials, Error, FileKind, Inode, NamespaceError};
+use pandofs_progress::wait_for_merges;
+use pandofs_protocol::{Call, Snapshot, SnapshotKind, find_snapshot};
+use pandofs_server::NodeOptions;
+use pandofs_transport::{ShardId, SiteId};
+
+use crate::fixture::{
+    AUSTIN, COLLECTION_TIME, Fixture, MUNICH, rename_path, run_test, run_test_with_options, run_test_with_sites,
+};
+
+const SYDNEY: SiteId = SiteId(2);
+const MIB: usize = 1 << 20;
+const TIMEOUT: Duration = Duration::from_secs(120);
+const SCHEDULE_PERIOD: Duration = Duration::from_secs(300);
+
+impl Fixture {
+    fn create_admin(&self, site: SiteId) -> AdminClient {
+        AdminClient::new(&self.create_client(site))
+    }
+
+    async fn sleep(&self, duration: Duration) {
+        self.cluster.simulation.sleep(duration).await;
+    }
+
+    /// Sets the clocks of all nodes to `period_count` periods of the schedule ahead, and waits for the snapshot.
+    async fn advance_schedule(&self, period_count: u32) {
+        for node in self.cluster.list_nodes() {
+            self.cluster.get_process(node).set_clock_offset((SCHEDULE_PERIOD * period_count).as_nanos() as i64);
+        }
+        self.sleep(Duration::from_secs(3)).await;
+    }
+}
+
+async fn get_snapshot(client: &AdminClient, name: &str) -> Snapshot {
+    find_snapshot(&client.list_snapshots().await.unwrap(), name.as_bytes()).unwrap().clone()
+}
+
+async fn read_path(client: &AdminClient, snapshot: &Snapshot, path: &str) -> Result<Bytes, Error> {
+    let names = Vec::from_iter(path.split('/').map(|name| Bytes::copy_from_slice(name.as_bytes())));
+    let file = client.resolve_snapshot_path(snapshot, &names).await?;
+    client.open_snapshot_file(&file, AccessMask::READ).await?.read_range(0, usize::MAX).await
+}
+
+/// The content of each regular file in the snapshot `name`, by path.
+async fn read_tree(client: &AdminClient, name: &str) -> BTreeMap<String, Bytes> {
+    let snapshot = get_snapshot(client, name).await;
+    let root = client.find_tree_file(Some(&snapshot), &[]).await.unwrap().unwrap();
+    let (mut files, mut pending) = (BTreeMap::new(), vec![(String::new(), root)]);
+    while let Some((prefix, directory)) = pending.pop() {
+        for (name, file) in client.list_children(&directory).await.unwrap() {
+            let path = prefix.clone() + str::from_utf8(&name).unwrap();
+            match file.attributes.kind {
+                FileKind::Directory => pending.push((path + "/", file)),
+                _ => files.extend([(path.clone(), read_path(client, &snapshot, &path).await.unwrap())]),
+            }
+        }
+    }
+    files
+}
+
+async fn remove_path(client: &Client, path: &str) {
+    let (parent, name) = client.resolve_parent(path.as_bytes()).await.unwrap();
+    client.remove_file(parent, name).await.unwrap();
+}
+
+async fn change_mode(client: &Client, path: &str, mode: u16) {
+    let changes = AttributeChanges { mode: Some(mode), ..AttributeChanges::default() };
+    client.set_attributes(client.resolve_path(path.as_bytes()).await.unwrap(), changes).await.unwrap();
+}
+
+fn create_scheduling_options() -> NodeOptions {
+    let mut options = NodeOptions::default();
+    options.namespace.takes_scheduled_snapshots = true;
+    options
+}
+
+#[test]
+fn a_snapshot_is_unchanged_by_splits_collection_restarts_wipes_and_partitions() {
+    let mut options = NodeOptions::default();
+    (options.namespace.split_threshold, options.consensus.checkpoint_dirty_bytes) = (16, 16 << 10);
+    run_test_with_options(1, options, async |fixture| {
+        let (cluster, clients) = (&fixture.cluster, [AUSTIN, MUNICH].map(|site| fixture.create_admin(site)));
+        let mut expected = BTreeMap::new();
+        // Both sites create `united`, and `split` is split before the snapshot.
+        cluster.simulation.partition_sites(&[&[AUSTIN], &[MUNICH]]);
+        for (client, directory, indexes) in
+            [(0, "small", 0..8), (0, "split", 0..40), (0, "united", 0..2), (1, "united", 2..4)]
+        {
+            clients[client].create_directories(directory.as_bytes(), 0o755).await.unwrap();
+            for path in indexes.map(|index| format!("{directory}/{index}")) {
+                let content = fixture.generate_bytes(20_000);
+                clients[client].write_file(path.as_bytes(), &content).await.unwrap();
+                expected.insert(path, Bytes::from(content));
+            }
+        }
+        cluster.simulation.heal_network();
+        cluster.wait_for_replication().await;
+        clients[0].create_snapshot("first", None).await.unwrap();
+        for index in 8..40 {
+            clients[0].write_file(format!("small/{index}").as_bytes(), b"later").await.unwrap();
+        }
+        clients[0].write_file(b"small/0", b"replaced").await.unwrap();
+        join_all(expected.keys().map(|path| remove_path(&clients[0], path))).await;
+        rename_path(&clients[0], "united", "split/moved").await;
+        cluster.wait_for_replication().await;
+        let small = clients[1].resolve_path(b"small").await.unwrap();
+        assert!(clients[1].get_attributes(small).await.unwrap().is_split);
+
+        let check_sites = async |stage: &str| {
+            for client in &clients {
+                assert!(read_tree(client, "first").await == expected, "{stage} at {:?}", client.get_site());
+            }
+        };
+        fixture.sleep(2 * COLLECTION_TIME).await;
+        cluster.simulation.partition_sites(&[&[AUSTIN], &[MUNICH]]);
+        check_sites("after collection").await;
+        cluster.list_nodes().into_iter().for_each(|node| cluster.kill_node_with_power_loss(node));
+        cluster.list_nodes().into_iter().for_each(|node| cluster.restart_node(node));
+        cluster.wait_for_leaders().await;
+        check_sites("after a power loss").await;
+        for node in cluster.layout.list_nodes(MUNICH) {
+            cluster.kill_node(node);
+            cluster.wipe_and_restart_node(node);
+            cluster.wait_for_voters().await;
+            fixture.sleep(Duration::from_secs(30)).await;
+        }
+        check_sites("after each node was wiped").await;
+
+        let snapshot = get_snapshot(&clients[1], "first").await;
+        let root = clients[1].find_tree_file(Some(&snapshot), &[]).await.unwrap().unwrap();
+        assert_eq!(clients[1].copy_tree(root, &[], true).await.unwrap().failures, []);
+        cluster.simulation.heal_network();
+        cluster.wait_for_replication().await;
+        clients[0].create_snapshot("restored", None).await.unwrap();
+        assert!(read_tree(&clients[0], "restored").await == expected);
+    });
+}
+
+#[test]
+fn data_that_only_a_snapshot_has_reaches_every_site_before_sync_returns() {
+    // The writer is either the creator of the snapshot, or a site that replaces the file before it hears of the snapshot.
+    for writer in [AUSTIN, SYDNEY] {
+        run_test_with_sites(2, &["austin", "munich", "sydney"], NodeOptions::default(), async |fixture| {
+            let (cluster, client) = (&fixture.cluster, fixture.create_client(writer));
+            cluster.wait_for_replication().await;
+            cluster.simulation.set_wan_bandwidth(Some(5));
+            // The first file is the target of the other sites, so they would skip the second.
+            client.write_file(b"target", &fixture.generate_bytes(2 * MIB)).await.unwrap();
+            wait_for_merges(&cluster.administrator, &[writer], MUNICH, TIMEOUT).await.unwrap();
+            let content = fixture.generate_bytes(6 * MIB);
+            client.write_file(b"f", &content).await.unwrap();
+            client.write_file(b"next", b"next").await.unwrap();
+            wait_for_merges(&cluster.administrator, &[writer], AUSTIN, TIMEOUT).await.unwrap();
+            let creator = fixture.create_admin(AUSTIN);
+            creator.create_snapshot("first", None).await.unwrap();
+            rename_path(&client, "next", "f").await;
+            assert_eq!(creator.list_snapshot_statuses().await.unwrap()[0].is_complete, writer == AUSTIN);
+
+            cluster.wait_for_replication().await;
+            cluster.simulation.partition_sites(&[&[AUSTIN], &[MUNICH], &[SYDNEY]]);
+            for site in [AUSTIN, MUNICH] {
+                let client = fixture.create_admin(site);
+                assert!(read_tree(&client, "first").await["f"] == content, "{writer:?} to {site:?}");
+                assert!(client.list_snapshot_statuses().await.unwrap()[0].is_complete);
+            }
+        });
+    }
+}
+
+#[test]
+fn taking_a_snapshot_needs_under_a_second_and_delays_no_call() {
+    run_test(3, async |fixture| {
+        let (simulation, client) = (&fixture.cluster.simulation, fixture.create_admin(AUSTIN));
+        fixture.cluster.wait_for_replication().await;
+        let mut latencies = Vec::new();
+        for takes_snapshots in [false, true] {
+            let take_snapshots = async {
+                for index in (0..).take_while(|_| takes_snapshots) {
+                    let start = simulation.get_time();
+                    client.create_snapshot(&index.to_string(), None).await.unwrap();
+                    assert!(simulation.get_time() - start < Duration::from_secs(1));
+                }
+                std::future::pending::<()>().await;
+            };
+            let measure_calls = async {
+                let mut longest = Duration::ZERO;
+                for index in 0..300 {
+                    let (start, name) = (simulation.get_time(), format!("{takes_snapshots}{index}").into());
+                    client.send_call(Call::MakeDirectory { parent: Inode::ROOT, name, mode: 0o755 }).await.unwrap();
+                    longest = longest.max(simulation.get_time() - start);
+                }
+                latencies.push(longest);
+            };
+            select(pin!(take_snapshots), pin!(measure_calls)).await;
+        }
+        assert!(client.list_snapshots().await.unwrap().len() >= 5);
+        assert!(latencies[1] < 2 * latencies[0], "{latencies:?}");
+    });
+}
+
+#[test]
+fn disk_use_returns_to_that_of_the_live_data_after_the_last_snapshot_is_deleted() {
+    run_test(4, async |fixture| {
+        let client = fixture.create_admin(AUSTIN);
+        for (name, mib) in [("live", 1), ("both", 2), ("first", 4)] {
+            client.write_file(name.as_bytes(), &fixture.generate_bytes(mib * MIB)).await.unwrap();
+        }
+        let first = client.create_snapshot("first", None).await.unwrap();
+        remove_path(&client, "first").await;
+        let second = client.create_snapshot("second", None).await.unwrap();
+        remove_path(&client, "both").await;
+        for (deleted, expected_mib, exclusive_mib) in
+            [(None, 7, &[4, 0][..]), (Some(first), 3, &[2]), (Some(second), 1, &[])]
+        {
+            join_all(deleted.iter().map(async |snapshot| client.delete_snapshot(snapshot).await.unwrap())).await;
+            fixture.sleep(COLLECTION_TIME).await;
+            for site in [AUSTIN, MUNICH] {
+                assert_eq!(fixture.measure_collected_mib(site).await, [expected_mib; 3], "{site:?}");
+                let statuses = fixture.create_admin(site).list_snapshot_statuses().await.unwrap();
+                let sizes = statuses.iter().map(|status| status.space.unwrap().exclusive_bytes >> 20);
+                assert_eq!(Vec::from_iter(sizes), exclusive_mib, "{site:?}");
+            }
+        }
+    });
+}
+
+#[test]
+fn sites_take_scheduled_snapshots_under_one_name_and_manual_ones_expire() {
+    run_test_with_options(5, create_scheduling_options(), async |fixture| {
+        let clients = [AUSTIN, MUNICH].map(|site| fixture.create_admin(site));
+        clients[0].write_file(b"f", b"content").await.unwrap();
+        clients[0].create_snapshot("expiring", Some(2 * SCHEDULE_PERIOD)).await.unwrap();
+        fixture.cluster.wait_for_replication().await;
+        fixture.advance_schedule(1).await;
+        remove_path(&clients[0], "f").await;
+        let leader = fixture.cluster.find_leader(MUNICH, ShardId::TOPOLOGY).await.unwrap();
+        fixture.cluster.kill_node(leader);
+        fixture.cluster.restart_node(leader);
+        fixture.cluster.wait_for_replication().await;
+        fixture.advance_schedule(2).await;
+        let mut names = Vec::new();
+        for client in &clients {
+            let snapshots = client.list_snapshots().await.unwrap();
+            assert!(snapshots.iter().all(|snapshot| snapshot.definition.kind == SnapshotKind::Scheduled));
+            let contents = join_all(snapshots.iter().map(|snapshot| read_path(client, snapshot, "f"))).await;
+            assert_eq!(contents[1..], [Ok("content".into()), Err(NamespaceError::NotFound.into())]);
+            names.push(Vec::from_iter(snapshots.into_iter().map(|snapshot| snapshot.definition.name)));
+        }
+        assert_eq!(names[0], names[1]);
+    });
+}
+
+#[test]
+fn a_full_site_deletes_its_oldest_scheduled_snapshots_before_it_refuses_a_write() {
+    run_test_with_sites(6, &["austin"], create_scheduling_options(), async |fixture| {
+        let client = fixture.create_admin(AUSTIN);
+        for node in fixture.cluster.list_nodes() {
+            fixture.cluster.get_storage(node).chunks.disk.set_capacity(24 << 20);
+        }
+        client.write_file(b"f", &fixture.generate_bytes(2 * MIB)).await.unwrap();
+        client.create_snapshot("manual", None).await.unwrap();
+        for period_count in 1..=4 {
+            client.write_file(b"f", &fixture.generate_bytes(4 * MIB)).await.unwrap();
+            fixture.advance_schedule(period_count).await;
+        }
+        remove_path(&client, "f").await;
+        fixture.sleep(COLLECTION_TIME).await;
+        let before = client.list_snapshots().await.unwrap();
+
+        client.write_file(b"a", &fixture.generate_bytes(8 * MIB)).await.unwrap();
+        let after = client.list_snapshots().await.unwrap();
+        assert_eq!(after, [&before[1], &before[4], &before[5]].map(Snapshot::clone));
+        client.write_file(b"b", &fixture.generate_bytes(10 * MIB)).await.unwrap();
+        let result = client.write_file(b"c", &fixture.generate_bytes(4 * MIB)).await;
+        assert_eq!(result, Err(Error::Content(ChunkError::NoSpace)));
+        assert_eq!(client.list_snapshots().await.unwrap(), after[..1]);
+        assert_eq!(read_path(&client, &after[0], "f").await.unwrap().len(), 2 * MIB);
+    });
+}
+
+#[test]
+fn a_later_restriction_applies_to_a_snapshot_even_after_the_file_is_purged() {
+    let mut options = NodeOptions::default();
+    options.consensus.checkpoint_dirty_bytes = 1 << 10;
+    run_test_with_options(7, options, async |fixture| {
+        let (cluster, [austin, munich]) = (&fixture.cluster, [AUSTIN, MUNICH].map(|site| fixture.create_admin(site)));
+        let paths = ["public", "live", "deleted", "concurrent", "directory/f"];
+        austin.create_directories(b"directory", 0o755).await.unwrap();
+        for path in paths {
+            austin.write_file(path.as_bytes(), b"content").await.unwrap();
+            change_mode(&austin, path, 0o644).await;
+        }
+        austin.create_snapshot("first", None).await.unwrap();
+        cluster.wait_for_replication().await;
+        // Each site then merges all changes of the other in one cut.
+        cluster.simulation.partition_sites(&[&[AUSTIN], &[MUNICH]]);
+        join_all(["live", "deleted", "directory"].map(|path| change_mode(&austin, path, 0o700))).await;
+        change_mode(&munich, "concurrent", 0o600).await;
+        join_all(["public", "deleted", "concurrent", "directory/f"].map(|path| remove_path(&austin, path))).await;
+        austin
+            .send_call(Call::RemoveDirectory { parent: Inode::ROOT, name: "directory".into(), expected: None })
+            .await
+            .unwrap();
+        cluster.simulation.heal_network();
+        cluster.wait_for_replication().await;
+        for _ in 0..2 {
+            for client in [&austin, &munich] {
+                let user = AdminClient::new(&client.with_credentials(Credentials::new(1000, 1000, Vec::new())));
+                let snapshot = get_snapshot(&user, "first").await;
+                for path in paths {
+                    let expected =
+                        if path == "public" { Ok("content".into()) } else { Err(NamespaceError::AccessDenied.into()) };
+                    assert_eq!(read_path(&user, &snapshot, path).await, expected, "{path} at {:?}", client.get_site());
+                }
+                assert_eq!(user.delete_snapshot(&snapshot).await, Err(NamespaceError::NotPermitted.into()));
+            }
+            fixture.sleep(COLLECTION_TIME).await;
+        }
+    });
+}
+
+#[test]
+fn concurrent_snapshots_with_one_name_are_both_kept() {
+    run_test(8, async |fixture| {
+        let clients = [AUSTIN, MUNICH].map(|site| fixture.create_admin(site));
+        fixture.cluster.wait_for_replication().await;
+        fixture.cluster.simulation.partition_sites(&[&[AUSTIN], &[MUNICH]]);
+        for client in &clients {
+            client.create_snapshot("name", None).await.unwrap();
+            assert_eq!(client.create_snapshot("name", None).await, Err(NamespaceError::AlreadyExists.into()));
+            assert_eq!(client.create_snapshot("a/b", None).await, Err(NamespaceError::InvalidName.into()));
+        }
+        fixture.cluster.simulation.heal_network();
+        fixture.cluster.wait_for_replication().await;
+        for client in &clients {
+            let names = client.list_snapshots().await.unwrap().into_iter().map(|snapshot| snapshot.definition.name);
+            assert_eq!(Vec::from_iter(names), ["name", "name.conflict-munich"]);
+        }
+    });
+}

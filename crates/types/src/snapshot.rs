@@ -15,6 +15,8 @@ pub enum SnapshotKind {
     Manual,
     /// Taken and deleted by one site on its own.
     Scheduled,
+    /// A state that a survivor keeps of a retired site. Only root sees it, and it is not stored as a snapshot.
+    Retirement,
 }
 
 /// What all sites agree on. This is a stored format.

@@ -6,10 +6,10 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures_util::future::{join_all, select};
-use pandofs_admin::AdminClient;
+use pandofs_admin::{AdminClient, recover_lost_files};
 use pandofs_chunks::ChunkError;
 use pandofs_client::{AccessMask, AttributeChanges, Client, Credentials, Error, FileKind, Inode, NamespaceError};
-use pandofs_progress::wait_for_merges;
+use pandofs_progress::{retire_sites, wait_for_merges};
 use pandofs_protocol::{Call, Snapshot, SnapshotKind, find_snapshot};
 use pandofs_server::NodeOptions;
 use pandofs_transport::{ShardId, SiteId};
@@ -346,5 +346,24 @@ fn concurrent_snapshots_with_one_name_are_both_kept() {
             let names = client.list_snapshots().await.unwrap().into_iter().map(|snapshot| snapshot.definition.name);
             assert_eq!(Vec::from_iter(names), ["name", "name.conflict-munich"]);
         }
+    });
+}
+
+#[test]
+fn only_root_sees_the_retained_state_of_a_retired_site() {
+    run_test(9, async |fixture| {
+        let (cluster, [austin, munich]) = (&fixture.cluster, [AUSTIN, MUNICH].map(|site| fixture.create_admin(site)));
+        austin.write_file(b"f", &fixture.generate_bytes(MIB)).await.unwrap();
+        cluster.wait_for_replication().await;
+        fixture.sleep(COLLECTION_TIME).await;
+        remove_path(&austin, "f").await;
+        wait_for_merges(&cluster.administrator, &[AUSTIN], MUNICH, TIMEOUT).await.unwrap();
+        cluster.layout.list_nodes(AUSTIN).for_each(|node| cluster.kill_node(node));
+        let retirements = retire_sites(&cluster.administrator, &[AUSTIN], TIMEOUT).await.unwrap();
+        recover_lost_files(&cluster.administrator, &retirements, TIMEOUT, |_| {}).await.unwrap();
+        fixture.sleep(COLLECTION_TIME).await;
+        assert!(read_tree(&munich, "retired-austin").await.contains_key("f"));
+        let user = AdminClient::new(&munich.with_credentials(Credentials::new(1000, 1000, Vec::new())));
+        assert_eq!(user.list_snapshots().await.unwrap(), []);
     });
 }

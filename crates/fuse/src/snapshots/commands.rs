@@ -6,7 +6,7 @@ use bytes::Bytes;
 use pandofs_admin::{CopyReport, TreeChange};
 use pandofs_client::{Error, Inode, NamespaceError};
 use pandofs_progress::format_site_name;
-use pandofs_protocol::{Snapshot, SnapshotStatus, find_snapshot};
+use pandofs_protocol::{Snapshot, SnapshotKind, SnapshotStatus, find_snapshot};
 use serde::{Deserialize, Serialize};
 
 use crate::context::Context;
@@ -60,6 +60,8 @@ pub enum SnapshotFailure {
     DuplicateName(String),
     #[error("only root and the user who created the snapshot {0:?} may delete it")]
     NotOwner(String),
+    #[error("the snapshot {0:?} belongs to a retired site; `pandofs snapshot release` deletes it")]
+    RetiredSite(String),
     #[error("the path does not exist in the snapshot {0:?}")]
     MissingSource(String),
     #[error("the parent directory of the target does not exist; create it, or restore it instead")]
@@ -102,6 +104,9 @@ impl Context {
             }
             SnapshotCommand::Delete { name } => {
                 let status = self.fetch_snapshot_status(self.find_named_snapshot(name.clone()).await?).await?;
+                if status.snapshot.definition.kind == SnapshotKind::Retirement {
+                    return Err(SnapshotFailure::RetiredSite(name));
+                }
                 match client.delete_snapshot(&status.snapshot).await {
                     Err(Error::Namespace(NamespaceError::NotPermitted)) => return Err(SnapshotFailure::NotOwner(name)),
                     result => result?,

@@ -13,7 +13,7 @@ use pandofs_protocol::{
 };
 use pandofs_runtime::HashSet;
 use pandofs_store::{SnapshotEvent, StoreError};
-use pandofs_transport::ShardId;
+use pandofs_transport::{ShardId, SiteId};
 
 use crate::permissions::User;
 use crate::service::{Failure, NamespaceService};
@@ -29,8 +29,8 @@ impl NamespaceService {
     ) -> SnapshotResult<Reply> {
         let result = match *call {
             SnapshotCall::Create { id, ref name, lifetime } => self.create_snapshot(user, id, name, lifetime).await,
-            SnapshotCall::List => self.list_snapshots().await.map(Reply::Snapshots),
-            SnapshotCall::ListStatuses => self.list_snapshot_statuses().await.map(Reply::SnapshotStatuses),
+            SnapshotCall::List => self.list_snapshots(user).await.map(Reply::Snapshots),
+            SnapshotCall::ListStatuses => self.list_snapshot_statuses(user).await.map(Reply::SnapshotStatuses),
             SnapshotCall::Delete { id } => self.delete_snapshot(user, id).await,
             SnapshotCall::Enter { directory, timestamp } => {
                 self.enter_snapshot(shard, user, directory, timestamp).await
@@ -48,9 +48,28 @@ impl NamespaceService {
         })
     }
 
-    async fn list_snapshots(&self) -> SnapshotResult<Vec<Snapshot>> {
+    async fn list_snapshots(&self, user: &User) -> SnapshotResult<Vec<Snapshot>> {
         self.store.reads.wait_for_acknowledged(ShardId::TOPOLOGY).await?;
-        Ok(assign_distinct_names(self.store.shards.list_snapshots(), &self.state.site_names))
+        let (mut snapshots, site_names) = (self.store.shards.list_snapshots(), &self.state.site_names);
+        let describe_retirement = |(origin, timestamp): (SiteId, u64)| {
+            let (name, kind) = (format!("retired-{}", site_names[origin.to_index()]), SnapshotKind::Retirement);
+            let definition = SnapshotDefinition {
+                id: timestamp,
+                name,
+                kind,
+                origin,
+                owner_uid: 0,
+                created_at: timestamp,
+                expires_at: None,
+            };
+            Snapshot { definition, timestamp }
+        };
+        snapshots.extend(
+            self.store.shards.list_retirement_pins().into_iter().filter(|_| user.is_root()).map(describe_retirement),
+        );
+        let mut snapshots = assign_distinct_names(snapshots, site_names);
+        snapshots.sort_by_key(|snapshot| snapshot.definition.created_at);
+        Ok(snapshots)
     }
 
     async fn create_snapshot(
@@ -85,7 +104,9 @@ impl NamespaceService {
             })))
         };
         self.store.change_snapshots(choose_event).await??;
-        Ok(Reply::Snapshots(self.list_snapshots().await?.into_iter().filter(|each| each.definition.id == id).collect()))
+        Ok(Reply::Snapshots(
+            self.list_snapshots(user).await?.into_iter().filter(|each| each.definition.id == id).collect(),
+        ))
     }
 
     async fn delete_snapshot(&self, user: &User, id: u64) -> SnapshotResult<Reply> {
@@ -102,11 +123,15 @@ impl NamespaceService {
         Ok(Reply::Done)
     }
 
-    async fn list_snapshot_statuses(&self) -> SnapshotResult<Vec<SnapshotStatus>> {
-        let (snapshots, incomplete) = (self.list_snapshots().await?, self.store.shards.list_incomplete_snapshots());
+    async fn list_snapshot_statuses(&self, user: &User) -> SnapshotResult<Vec<SnapshotStatus>> {
+        let (snapshots, incomplete) = (self.list_snapshots(user).await?, self.store.shards.list_incomplete_snapshots());
         let describe_snapshot = |snapshot: Snapshot| SnapshotStatus {
             is_complete: !incomplete.contains(&snapshot.timestamp),
-            space: self.state.snapshot_space.get_space(&snapshot),
+            space: self
+                .state
+                .snapshot_space
+                .get_space(&snapshot)
+                .filter(|_| snapshot.definition.kind != SnapshotKind::Retirement),
             snapshot,
         };
         Ok(snapshots.into_iter().map(describe_snapshot).collect())

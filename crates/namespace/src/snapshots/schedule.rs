@@ -56,6 +56,7 @@ fn find_expired(snapshots: &[Snapshot], now: u64) -> Option<&SnapshotDefinition>
     snapshots.iter().map(|snapshot| &snapshot.definition).find(|definition| match definition.kind {
         SnapshotKind::Manual => definition.expires_at.is_some_and(|expires_at| expires_at <= now),
         SnapshotKind::Scheduled => !kept_ids.contains(&definition.id),
+        SnapshotKind::Retirement => false,
     })
 }
 

@@ -175,7 +175,11 @@ impl SnapshotRow {
         let user = User::from_uid(Uid::from_raw(definition.owner_uid)).ok().flatten();
         Self {
             name: definition.name,
-            kind: if definition.kind == SnapshotKind::Manual { "manual" } else { "scheduled" },
+            kind: match definition.kind {
+                SnapshotKind::Manual => "manual",
+                SnapshotKind::Scheduled => "scheduled",
+                SnapshotKind::Retirement => "retirement",
+            },
             site,
             time: format_nanoseconds(definition.created_at),
             owner: user.map_or(definition.owner_uid.to_string(), |user| user.name),

@@ -19,6 +19,7 @@ use pandofs_types::{Snapshot, SnapshotDefinition, SnapshotKind};
 use serde::{Deserialize, Serialize};
 use tokio::sync::oneshot;
 
+use super::owners::list_retentions;
 use super::{RetainedHistory, RetentionOwner, create_retention_write};
 use crate::replication::log::Item;
 use crate::shard::rows::{SNAPSHOT_PREFIX, decode_stored};
@@ -99,6 +100,16 @@ impl Shards {
         let mut snapshots = Vec::from_iter(rows.iter().map(|(_, value)| decode_stored::<SnapshotRow>(value).snapshot));
         snapshots.sort_by_key(|Snapshot { definition, .. }| (definition.created_at, definition.id));
         snapshots
+    }
+
+    /// For each retired site whose window is still retained, the timestamp of its first pin.
+    pub fn list_retirement_pins(&self) -> Vec<(SiteId, u64)> {
+        let retentions = list_retentions(&self.get_replica(ShardId::TOPOLOGY).borrow().table);
+        let find_pin = |(owner, retained): (_, RetainedHistory)| match owner {
+            RetentionOwner::Retirement(site) => Some((site, *retained.pins.first()?)),
+            _ => None,
+        };
+        retentions.into_iter().filter_map(find_pin).collect()
     }
 
     /// The timestamps of the snapshots of which the site can lack file data.

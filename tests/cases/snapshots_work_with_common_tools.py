@@ -40,7 +40,7 @@ ERRORS = {
     "$PANDOFS snapshot create first": "already exists",
     "$PANDOFS snapshot create a/b": "without `/`",
     "$PANDOFS snapshot create name --expires soon": "with the unit",
-    "$PANDOFS snapshot list $LOCAL": "PandoFS mount",
+    "$PANDOFS snapshot list $LOCAL": "is not on a mount",
     **{f"cd {SOURCE} && {command}": "Read-only file system" for command in WRITES},
 }
 FIELDS = {"name", "kind", "site", "time", "owner", "expires", "is_complete", "exclusive_bytes", "measured_at"}

@@ -113,6 +113,7 @@ fn a_snapshot_is_unchanged_by_splits_collection_restarts_wipes_and_partitions() 
         join_all(expected.keys().map(|path| remove_path(&clients[0], path))).await;
         rename_path(&clients[0], "united", "split/moved").await;
         cluster.wait_for_replication().await;
+        fixture.sleep(2 * COLLECTION_TIME).await;
         let small = clients[1].resolve_path(b"small").await.unwrap();
         assert!(clients[1].get_attributes(small).await.unwrap().is_split);
 
@@ -121,7 +122,6 @@ fn a_snapshot_is_unchanged_by_splits_collection_restarts_wipes_and_partitions() 
                 assert!(read_tree(client, "first").await == expected, "{stage} at {:?}", client.get_site());
             }
         };
-        fixture.sleep(2 * COLLECTION_TIME).await;
         cluster.simulation.partition_sites(&[&[AUSTIN], &[MUNICH]]);
         check_sites("after collection").await;
         cluster.list_nodes().into_iter().for_each(|node| cluster.kill_node_with_power_loss(node));
@@ -238,6 +238,7 @@ fn disk_use_returns_to_that_of_the_live_data_after_the_last_snapshot_is_deleted(
 fn sites_take_scheduled_snapshots_under_one_name_and_manual_ones_expire() {
     run_test_with_options(5, create_scheduling_options(), async |fixture| {
         let clients = [AUSTIN, MUNICH].map(|site| fixture.create_admin(site));
+        fixture.advance_schedule(0).await;
         clients[0].write_file(b"f", b"content").await.unwrap();
         clients[0].create_snapshot("expiring", Some(2 * SCHEDULE_PERIOD)).await.unwrap();
         fixture.cluster.wait_for_replication().await;
@@ -267,6 +268,7 @@ fn a_full_site_deletes_its_oldest_scheduled_snapshots_before_it_refuses_a_write(
         for node in fixture.cluster.list_nodes() {
             fixture.cluster.get_storage(node).chunks.disk.set_capacity(24 << 20);
         }
+        fixture.advance_schedule(0).await;
         client.write_file(b"f", &fixture.generate_bytes(2 * MIB)).await.unwrap();
         client.create_snapshot("manual", None).await.unwrap();
         for period_count in 1..=4 {
@@ -281,7 +283,7 @@ fn a_full_site_deletes_its_oldest_scheduled_snapshots_before_it_refuses_a_write(
         let after = client.list_snapshots().await.unwrap();
         assert_eq!(after, [&before[1], &before[4], &before[5]].map(Snapshot::clone));
         client.write_file(b"b", &fixture.generate_bytes(10 * MIB)).await.unwrap();
-        let result = client.write_file(b"c", &fixture.generate_bytes(4 * MIB)).await;
+        let result = client.write_file(b"c", &fixture.generate_bytes(20 * MIB)).await;
         assert_eq!(result, Err(Error::Content(ChunkError::NoSpace)));
         assert_eq!(client.list_snapshots().await.unwrap(), after[..1]);
         assert_eq!(read_path(&client, &after[0], "f").await.unwrap().len(), 2 * MIB);

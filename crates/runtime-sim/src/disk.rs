@@ -155,6 +155,10 @@ impl SimulatedDisk {
         lock(&self.0).are_syncs_failing = are_syncs_failing;
     }
 
+    pub fn are_syncs_failing(&self) -> bool {
+        lock(&self.0).are_syncs_failing
+    }
+
     /// Inverts the byte at `offset` of the file `name`.
     pub fn corrupt_byte(&self, name: &str, offset: u64) -> io::Result<()> {
         let state = &mut *lock(&self.0);

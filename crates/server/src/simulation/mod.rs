@@ -220,8 +220,10 @@ impl SimulatedCluster {
                 started_loops.borrow_mut().insert(node, loops.iter().map(Rc::downgrade).collect());
                 Ok(select_all(loops.iter().map(|consensus| Box::pin(consensus.wait_for_failure()))).await.0)
             };
+            let has_disk_fault =
+                || is_log_corrupted || own_storage.list_disks().iter().any(|disk| disk.are_syncs_failing());
             match result.await {
-                Err(error) if !is_storage_full(&error) && !is_log_corrupted => panic!("{node:?} cannot start: {error}"),
+                Err(error) if !is_storage_full(&error) && !has_disk_fault() => panic!("{node:?} cannot start: {error}"),
                 _ => own_process.kill(),
             }
         });

@@ -285,7 +285,9 @@ fn a_full_site_deletes_its_oldest_scheduled_snapshots_before_it_refuses_a_write(
         client.write_file(b"b", &fixture.generate_bytes(10 * MIB)).await.unwrap();
         let result = client.write_file(b"c", &fixture.generate_bytes(20 * MIB)).await;
         assert_eq!(result, Err(Error::Content(ChunkError::NoSpace)));
-        assert_eq!(client.list_snapshots().await.unwrap(), after[..1]);
+        // The schedule can have taken a new one since.
+        let remaining = client.list_snapshots().await.unwrap();
+        assert_eq!(Vec::from_iter(after.iter().map(|snapshot| remaining.contains(snapshot))), [true, false, false]);
         assert_eq!(read_path(&client, &after[0], "f").await.unwrap().len(), 2 * MIB);
     });
 }
@@ -358,11 +360,12 @@ fn only_root_sees_the_retained_state_of_a_retired_site() {
         austin.write_file(b"f", &fixture.generate_bytes(MIB)).await.unwrap();
         cluster.wait_for_replication().await;
         fixture.sleep(COLLECTION_TIME).await;
-        remove_path(&austin, "f").await;
+        austin.write_file(b"last", b"").await.unwrap();
         wait_for_merges(&cluster.administrator, &[AUSTIN], MUNICH, TIMEOUT).await.unwrap();
         cluster.layout.list_nodes(AUSTIN).for_each(|node| cluster.kill_node(node));
         let retirements = retire_sites(&cluster.administrator, &[AUSTIN], TIMEOUT).await.unwrap();
         recover_lost_files(&cluster.administrator, &retirements, TIMEOUT, |_| {}).await.unwrap();
+        remove_path(&munich, "f").await;
         fixture.sleep(COLLECTION_TIME).await;
         assert!(read_tree(&munich, "retired-austin").await.contains_key("f"));
         let user = AdminClient::new(&munich.with_credentials(Credentials::new(1000, 1000, Vec::new())));

@@ -22,6 +22,7 @@ use crate::polling::Polling;
 use crate::process_files::{MAX_READER_THREAD_COUNT, ProcessFileReader};
 use crate::revalidation::Denials;
 use crate::self_calls::SelfCalls;
+use crate::snapshots::SnapshotState;
 use crate::splices::Splices;
 use crate::system_call::SYSTEM_CALL_TIMEOUT;
 use crate::working_directories::WorkingDirectories;
@@ -42,6 +43,7 @@ pub(crate) struct MountState {
     pub last_lookups: LastLookups,
     pub denials: Denials,
     pub polling: Polling,
+    pub snapshots: SnapshotState,
     pub splices: Splices,
     pub working_directories: WorkingDirectories,
     pub system_call_reader: ProcessFileReader,
@@ -82,6 +84,7 @@ impl MountState {
             last_lookups: LastLookups::default(),
             denials: Denials::default(),
             polling: Polling::default(),
+            snapshots: SnapshotState::default(),
             splices,
             working_directories,
             system_call_reader: ProcessFileReader::new(MAX_READER_THREAD_COUNT, SYSTEM_CALL_TIMEOUT),

@@ -36,6 +36,7 @@ mod read_ahead;
 mod reply;
 mod revalidation;
 mod self_calls;
+mod snapshots;
 mod splices;
 mod squashed_root;
 mod system_call;
@@ -47,3 +48,4 @@ mod xattrs;
 
 pub use control::{IncompleteEntry, LastCompleteVersion, MountControl, ReplicationError, SubtreeConflicts};
 pub use mount::{MountFlags, serve_mount};
+pub use snapshots::{SnapshotCommand, SnapshotFailure, SnapshotOutput};

@@ -79,6 +79,7 @@ impl NamespaceService {
         });
         router.runtime.spawn(service.clone().sweep_file_leaders());
         router.runtime.spawn(service.clone().pin_stable_cycles());
+        router.runtime.spawn(crate::collection::retirements::expire_retirements(service.store.clone()));
         for shard in router.layout.list_shards().skip(1) {
             router.runtime.spawn(service.clone().record_union_access(shard));
         }
@@ -200,6 +201,10 @@ impl NamespaceService {
             | Call::GetParent { directory }
             | Call::ListConflicts { directory, .. } => {
                 validate_directory(directory)?;
+            }
+            Call::CreateFiles(request) => crate::mutation::validate_copies(request)?,
+            Call::ReadFiles { inodes } if inodes.len() > pandofs_protocol::MAX_BATCH_FILE_COUNT => {
+                return Err(Error::InvalidArgument);
             }
             Call::LeaseNames { names, .. } if names.len() > MAX_PAGE_ENTRIES as usize => {
                 return Err(Error::InvalidArgument);

@@ -9,10 +9,10 @@ use serde::{Deserialize, Serialize};
 
 use crate::cache::CacheRequest;
 use crate::{
-    AccessMask, Acquire, AttributeChanges, ChangeToken, CommitFiles, CommitTarget, Credentials, DisplacementFilter,
-    FileKind, FileLock, FilePoll, FileReference, HandleRenewal, HandleTicket, HolderId, Inode, InodeToken, ListingId,
-    Location, LockHolder, LockWait, NameHash, NewDelegation, NewVersion, Ownership, PROTOCOL_VERSION, RequestId,
-    SetLocks, ShardMap, TimeUpdate, VersionId,
+    AccessMask, Acquire, AttributeChanges, ChangeToken, CommitFiles, CommitTarget, CreateFiles, Credentials, FileKind,
+    FileLock, FilePoll, FileReference, HandleRenewal, HandleTicket, HistoryQuery, HolderId, Inode, InodeToken,
+    ListingId, Location, LockHolder, LockWait, NameHash, NewDelegation, NewVersion, Ownership, PROTOCOL_VERSION,
+    RequestId, Restore, SetLocks, ShardMap, TimeUpdate, VersionId,
 };
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -116,8 +116,8 @@ pub enum Call {
     /// `Location`, of the inode in which a handle with this [`FileReference::opened_at`](crate::FileReference::opened_at) continues.
     /// `base` is set for a writer.
     LocateFile { inode: Inode, opened_at: u64, base: Option<VersionId> },
-    /// `Displacements`: those that `filter` selects, and whose content the user may read. The first cursor is empty.
-    ListDisplacements { shard: ShardId, filter: DisplacementFilter, cursor: Bytes },
+    /// `History`.
+    ReadHistory { shard: ShardId, query: HistoryQuery },
     /// `PendingFiles`: those with versions from `origin`. The first cursor is 0.
     ListPendingFiles { shard: ShardId, origin: SiteId, cursor: u64 },
     /// `Statistics`. The sum over all shards describes the site.
@@ -148,6 +148,14 @@ pub enum Call {
     GetPlacementStamps { directories: Vec<Inode> },
     /// Like `SetAttributes`, for the descriptors of a removed directory at this site. `StaleInode` for any other inode.
     ChangeRemovedDirectory { inode: Inode, changes: AttributeChanges },
+    /// `SourceFiles`, for the first of `inodes`, which all have one home shard.
+    ReadFiles { inodes: Vec<Inode> },
+    /// `Inodes`, of the files that the call has created.
+    CreateFiles(CreateFiles),
+    /// `Attributes`, of the inode that has the content.
+    Restore(Restore),
+    /// Each of its variants names the reply.
+    Snapshot(crate::SnapshotCall),
 }
 
 /// `open(O_CREAT)`, `mknod` and `symlink`.
@@ -256,6 +264,8 @@ impl Call {
         matches!(
             self,
             Self::Create(_)
+                | Self::CreateFiles(_)
+                | Self::Restore(_)
                 | Self::MakeDirectory { .. }
                 | Self::Unlink { .. }
                 | Self::UnlinkUnchanged { .. }
@@ -325,6 +335,7 @@ impl Call {
             Self::Lookup { parent: directory, .. }
             | Self::LeaseNames { parent: directory, .. }
             | Self::Create(Create { parent: directory, .. })
+            | Self::CreateFiles(CreateFiles { parent: directory, .. })
             | Self::MakeDirectory { parent: directory, .. }
             | Self::Unlink { parent: directory, .. }
             | Self::UnlinkUnchanged { parent: directory, .. }
@@ -370,6 +381,14 @@ impl Call {
             | Self::RemoveDirectory { parent, name, .. }
             | Self::Link { parent, name, .. }
             | Self::Rename(Rename { source_parent: parent, source_name: name, .. }) => get_entry_shard(*parent, name),
+            Self::CreateFiles(CreateFiles { parent, files }) => {
+                get_entry_shard(*parent, files.first().map_or(&[], |file| &file.name))
+            }
+            Self::ReadFiles { inodes } => {
+                inodes.first().map_or(ShardId::TOPOLOGY, |inode| shards.get_home_shard(*inode))
+            }
+            Self::Snapshot(call) => call.get_shard(shards),
+            Self::Restore(restore) => shards.get_home_shard(restore.expected.inode),
             Self::LeaseNames { parent, names } => get_entry_shard(*parent, names.first().map_or(&[], |name| name)),
             Self::Acquire(Acquire { file, .. }) | Self::WaitForLock(LockWait { file, .. }) => {
                 shards.get_home_shard(file.inode)
@@ -400,7 +419,7 @@ impl Call {
             | Self::RenewLocks { inode, .. }
             | Self::ListDirectory(ListDirectory { directory: inode, .. }) => shards.get_home_shard(*inode),
             Self::GetStatistics { shard }
-            | Self::ListDisplacements { shard, .. }
+            | Self::ReadHistory { shard, .. }
             | Self::ListPendingFiles { shard, .. }
             | Self::Peer { shard, .. } => *shard,
         }

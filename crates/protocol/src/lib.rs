@@ -7,6 +7,7 @@
 mod attributes;
 pub mod cache;
 mod call;
+mod copy;
 mod credentials;
 mod delegation;
 mod directory_times;
@@ -17,6 +18,7 @@ mod handle_lease;
 pub mod limits;
 mod reply;
 mod routing;
+mod snapshot;
 pub mod timing;
 mod token;
 mod touch;
@@ -25,6 +27,10 @@ pub use attributes::{
     AccessMask, AttributeChanges, Attributes, ChangeToken, Content, TimeUpdate, VersionId, mode_bits,
 };
 pub use call::{Call, Create, ListDirectory, NewContent, NewFile, PurgedFile, Rename, Request, XattrMode};
+pub use copy::{
+    BATCH_BYTES, CreateFiles, FileCopy, MAX_BATCH_FILE_COUNT, Restore, SourceFile, Xattrs, append_name_suffix,
+    count_xattr_bytes, format_lost_name,
+};
 pub use credentials::{Capabilities, Capability, Credentials, MappedIds};
 pub use delegation::{
     AccessLevel, Acquire, Acquisition, BlockingHolder, BranchTip, BufferId, CommitFiles, CommitResult, CommitTarget,
@@ -34,17 +40,24 @@ pub use delegation::{
 pub use directory_times::DirectoryTimes;
 pub use error::Error;
 pub use fallback::{
-    DisplacedVersion, Displacement, DisplacementFilter, DisplacementPage, PendingFile, PendingFilePage,
+    FileState, HistoryPage, HistoryQuery, HistoryRecord, MAX_HISTORY_QUERY_LENGTH, PRESENT, PendingFile,
+    PendingFilePage,
 };
 pub use file_lock::{FileLock, LockHolder, LockOutcome, LockOwner, LockRange, LockRegistration, LockWait, SetLocks};
 pub use handle_lease::{HandleRenewal, HandleTicket};
 pub use pandofs_crdt::{FileKind, FileTime, Inode, Location, Ownership};
-pub use pandofs_types::RequestId;
+pub use pandofs_types::{
+    MAX_MANUAL_SNAPSHOT_COUNT, MAX_SNAPSHOT_NAME_BYTES, RequestId, Snapshot, SnapshotDefinition, SnapshotKind,
+};
 pub use reply::{
     Conflict, ConflictKind, ConflictPage, DirectoryEntry, DirectoryPage, Entry, FileLocation, ListingId, OpenFile,
     PathComponent, Redirect, RemovedLink, Reply, Response, Statistics,
 };
 pub use routing::{NameHash, ShardMap, compose_inode, get_inode_origin, is_directory_inode};
+pub use snapshot::{
+    SNAPSHOT_DIRECTORY_NAME, SnapshotCall, SnapshotInode, SnapshotPage, SnapshotSpace, SnapshotStatus, find_snapshot,
+    validate_snapshot_name,
+};
 pub use timing::{HANDLE_LEASE_TIME, HANDLE_RENEWAL_INTERVAL, LOCK_LEASE};
 pub use token::{HandleAccess, InodeToken};
 pub use touch::{Touch, TouchKind, TouchedVersion};

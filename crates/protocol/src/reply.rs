@@ -7,8 +7,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::cache::LeasedValue;
 use crate::{
-    Acquisition, Attributes, BlockingHolder, CommitResult, Content, DisplacementPage, Error, FileKind, FileLock,
-    FileRecalls, Inode, InodeToken, LockOutcome, NameHash, PendingFilePage, VersionId,
+    Acquisition, Attributes, BlockingHolder, CommitResult, Content, Error, FileKind, FileLock, FileRecalls,
+    HistoryPage, Inode, InodeToken, LockOutcome, NameHash, PendingFilePage, VersionId,
 };
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -52,7 +52,7 @@ pub enum Reply {
     Path(Vec<PathComponent>),
     Conflicts(ConflictPage),
     Location(FileLocation),
-    Displacements(DisplacementPage),
+    History(HistoryPage),
     Statistics(Statistics),
     /// The renewal is `None` if the session is closed.
     Lease {
@@ -70,6 +70,12 @@ pub enum Reply {
     BlockingHolders(Vec<BlockingHolder>),
     /// For each directory, a number that changes when it gets another name or parent.
     PlacementStamps(Vec<u32>),
+    SourceFiles(Vec<Result<crate::SourceFile, Error>>),
+    Inodes(Vec<Inode>),
+    Snapshots(Vec<crate::Snapshot>),
+    SnapshotInode(crate::SnapshotInode),
+    SnapshotPage(crate::SnapshotPage),
+    SnapshotStatuses(Vec<crate::SnapshotStatus>),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

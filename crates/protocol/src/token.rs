@@ -7,7 +7,8 @@
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    AccessMask, Acquire, Call, CommitFiles, CommitTarget, Create, Inode, ListDirectory, LockWait, Rename, SetLocks,
+    AccessMask, Acquire, Call, CommitFiles, CommitTarget, Create, CreateFiles, Inode, ListDirectory, LockWait, Rename,
+    SetLocks,
 };
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -42,6 +43,7 @@ impl Call {
             Self::Lookup { parent: inode, .. }
             | Self::LeaseNames { parent: inode, .. }
             | Self::Create(Create { parent: inode, .. })
+            | Self::CreateFiles(CreateFiles { parent: inode, .. })
             | Self::MakeDirectory { parent: inode, .. }
             | Self::Unlink { parent: inode, .. }
             | Self::UnlinkUnchanged { parent: inode, .. }
@@ -64,6 +66,7 @@ impl Call {
             | Self::ListDirectory(ListDirectory { directory: inode, .. })
             | Self::LeasePartition { directory: inode, .. }
             | Self::GetPath { directory: inode }
+            | Self::Snapshot(crate::SnapshotCall::Enter { directory: inode, .. })
             | Self::GuessPath { directory: inode }
             | Self::GetParent { directory: inode }
             | Self::ListConflicts { directory: inode, .. } => vec![*inode],
@@ -83,12 +86,15 @@ impl Call {
             Self::Link { inode, parent, .. } => vec![*inode, *parent],
             Self::Rename(Rename { source_parent, target_parent, .. }) => vec![*source_parent, *target_parent],
             Self::RequestToken { .. }
-            | Self::ListDisplacements { .. }
+            | Self::ReadFiles { .. }
+            | Self::Restore(_)
+            | Self::ReadHistory { .. }
             | Self::ListPendingFiles { .. }
             | Self::GetStatistics { .. }
             | Self::PollLease { .. }
             | Self::PollFiles(_)
             | Self::ListBlockingHolders { .. }
+            | Self::Snapshot(_)
             | Self::GetPlacementStamps { .. }
             | Self::RenewHandles(_)
             | Self::Peer { .. } => Vec::new(),

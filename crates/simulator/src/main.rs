@@ -13,7 +13,7 @@ use std::{panic, thread};
 
 use clap::Parser;
 use pandofs_runtime::probe::ARE_PROBES_ENABLED;
-use pandofs_simulator::{PROBES, Summary, open_files, run_seed};
+use pandofs_simulator::{PROBES, RECOVERY_PROBES, Summary, open_files, run_recovery_seed, run_seed};
 use tracing_subscriber::EnvFilter;
 
 #[global_allocator]
@@ -38,6 +38,9 @@ struct Arguments {
     /// Start no more seeds after a failure
     #[arg(long)]
     stop_at_failure: bool,
+    /// Check the lag, `sync` and retirement beside jobs that write faster than the links ship
+    #[arg(long)]
+    recovery: bool,
     /// Run the seeds in this process, and print one line of JSON for each
     #[arg(long, hide = true)]
     worker: bool,
@@ -78,7 +81,13 @@ fn start_watchdog(seed: u64) -> mpsc::Sender<()> {
 fn run_worker(arguments: Arguments) {
     let filter = EnvFilter::builder().with_default_directive(tracing::level_filters::LevelFilter::OFF.into());
     tracing_subscriber::fmt().with_env_filter(filter.from_env_lossy()).without_time().with_writer(io::stderr).init();
-    let run_seed = if arguments.open_files { open_files::run_seed } else { run_seed };
+    let run_seed = if arguments.open_files {
+        open_files::run_seed
+    } else if arguments.recovery {
+        run_recovery_seed
+    } else {
+        run_seed
+    };
     for seed in arguments.seeds {
         panic::set_hook(Box::new(move |panic| {
             print_json(&create_failure(seed, panic.to_string().replace('\n', " ")));
@@ -96,6 +105,7 @@ fn run_batch(arguments: &Arguments, mut seeds: Range<u64>, report: impl Fn(Summa
     while !seeds.is_empty() {
         let mut command = Command::new(std::env::current_exe()?);
         command.args(arguments.open_files.then_some("--open-files"));
+        command.args(arguments.recovery.then_some("--recovery"));
         let mut worker = command.args(["--worker", &format!("{seeds:?}")]).stdout(Stdio::piped()).spawn()?;
         for line in BufReader::new(worker.stdout.take().expect("stdout is piped")).lines() {
             report(serde_json::from_str(&line?)?);
@@ -144,7 +154,13 @@ fn main() -> io::Result<ExitCode> {
         return Ok(ExitCode::SUCCESS);
     }
     let summary = run_seeds(&arguments)?;
-    let probes = if arguments.open_files { open_files::PROBES } else { PROBES };
+    let probes = if arguments.open_files {
+        open_files::PROBES
+    } else if arguments.recovery {
+        RECOVERY_PROBES
+    } else {
+        PROBES
+    };
     println!("{}; {:.0?} elapsed", summary.format_report(probes), start_time.elapsed());
     let problems = summary.list_coverage_problems(probes);
     problems.iter().for_each(|problem| println!("{problem}"));

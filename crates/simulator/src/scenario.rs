@@ -43,6 +43,8 @@ pub struct Scenario {
     pub ends_with_power_loss: bool,
     /// Whether the run continues until no tombstone is left.
     pub waits_for_collection: bool,
+    /// Whether the sites create, read and delete named snapshots during the faults.
+    pub takes_snapshots: bool,
 }
 
 impl Scenario {
@@ -63,7 +65,7 @@ impl Scenario {
         let mut options = generate_options(random);
         // The check of a lost site needs its updates to be shorter than this.
         if site_change != Some(SiteChange::Loss) {
-            options.store.retention_time = Duration::from_secs(1);
+            options.store.rewrite_window = Duration::from_secs(1);
         }
         let choose_lasting_site =
             || SiteId(random.generate_index(site_count - usize::from(site_change.is_some())) as u16);
@@ -82,6 +84,7 @@ impl Scenario {
             ends_with_power_loss: random.generate_bool(20),
             waits_for_collection: random.generate_bool(25),
             wan_megabits_per_second: random.choose(&[None, None, Some(2), Some(5), Some(50)]),
+            takes_snapshots: random.generate_bool(40),
         }
     }
 

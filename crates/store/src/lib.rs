@@ -28,10 +28,11 @@ mod transaction;
 
 pub use application::{Application, JobKind, JobWorker};
 pub use attachment::{
-    Attachment, AttachmentData, Attachments, Damage, FetchError, NeededVersion, ReplacementKind, ShardEpoch, Subject,
+    Attachment, AttachmentData, Attachments, Damage, FetchError, NamedPredecessor, NeededVersion, ShardEpoch, Subject,
     SubjectNeeds, SupersededAttachment, UnmergedOperations, find_attachment_epoch,
 };
 pub use error::StoreError;
+pub use history::catalog::SnapshotEvent;
 pub use history::{
     HORIZON_DELAY, RetainedHistory, RetentionOwner, RowsAsOf, SiteHistory, create_retention_write,
     decode_retention_row, get_retention_range,

@@ -8,6 +8,7 @@ mod apply;
 mod attributes;
 mod commit_files;
 mod content;
+mod copies;
 mod copy_access;
 mod copy_location;
 mod delegation;
@@ -40,15 +41,16 @@ use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
 pub(crate) use self::commit_files::validate_commits;
+pub(crate) use self::copies::validate_copies;
 use self::excerpt::{Excerpt, ExcerptRequest, serve_excerpt};
 use self::view::LockedHeader;
 use crate::application::NodeState;
 use crate::delegation::CommitQuery;
 use crate::permissions::User;
-use crate::retention::record_local_departures;
 use crate::rewrites::{PathHash, read_unlinked_row};
 use crate::rows::decode_stored;
 use crate::service::{Failure, NamespaceService, create_response};
+use crate::touches::record_local_replacement;
 use crate::xattrs::authorize_xattr_change;
 
 type CallResult<T> = Result<T, Failure<Interrupt>>;
@@ -207,12 +209,15 @@ impl Mutation<'_, '_> {
             Call::CommitFiles(commits) => commit_files::stores_no_data(commits),
             call => is_deletion || matches!(call, Call::SetLocks(_)),
         };
-        if self.service.store.shards.is_out_of_space(self.shard) && !is_exempt() {
+        // A retirement must succeed too, because nothing is purged before it.
+        if self.service.store.shards.is_out_of_space(self.shard) && !self.user.is_administrator && !is_exempt() {
             return Err(Error::MetadataDiskFull.into());
         }
         let locate = |parent: &Inode, name: &Bytes| Location::new(*parent, name.clone());
         match call {
             Call::Create(create) => self.create_file(create).map(Reply::File),
+            Call::CreateFiles(request) => self.create_files(request).map(Reply::Inodes),
+            Call::Restore(restore) => self.restore_file(restore).map(Reply::Attributes),
             Call::MakeDirectory { parent, name, mode } => {
                 self.make_directory(locate(parent, name), *mode).map(Reply::Attributes)
             }
@@ -361,7 +366,7 @@ impl Mutation<'_, '_> {
     fn execute_plan(&mut self, plan: &Plan) -> CallResult<()> {
         self.apply_plan(plan)?;
         self.record_kept_copies(plan)?;
-        record_local_departures(self.state, &self.service.store, self.shard, plan, self.transaction);
+        record_local_replacement(&self.service.store, self.state.shards, self.shard, plan, self.transaction);
         Ok(())
     }
 }

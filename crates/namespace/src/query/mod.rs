@@ -3,17 +3,19 @@
 mod ancestry;
 mod conflicts;
 mod directory_paths;
-mod fallbacks;
+mod earlier_states;
 mod file_locks;
 mod leased;
 mod listing;
 mod partitions;
 mod peer;
+mod pending_files;
 mod point;
+mod source_files;
 pub(crate) mod tokens;
 mod union_conflicts;
 
-pub(crate) use listing::Listings;
+pub(crate) use listing::{Listings, combine_rows, describe_entry};
 use pandofs_protocol::cache::{LeasedValue, get_inode_key};
 use pandofs_protocol::{
     Call, DirectoryPage, Error, Inode, ListDirectory, NameHash, Reply, Response, is_directory_inode,
@@ -22,6 +24,7 @@ use pandofs_store::{ReadView, SessionId, StoreError};
 use pandofs_transport::ShardId;
 pub(crate) use partitions::PartitionReads;
 pub(crate) use peer::PeerRequest;
+pub(crate) use source_files::read_xattrs;
 
 use self::leased::LeaseReader;
 use self::point::PointReader;
@@ -49,8 +52,11 @@ impl NamespaceService {
             Call::ListConflicts { directory, cursor } => {
                 Box::pin(self.list_conflicts(user, *directory, cursor)).await.map(Reply::Conflicts)
             }
-            Call::ListDisplacements { filter, cursor, .. } => {
-                Ok(Reply::Displacements(Box::pin(self.list_displacements(shard, user, filter, cursor)).await?))
+            Call::ReadHistory { query, .. } => {
+                Box::pin(self.read_history(shard, user, query)).await.map(Reply::History)
+            }
+            Call::ReadFiles { inodes } => {
+                Ok(Reply::SourceFiles(Box::pin(self.read_source_files(shard, user, inodes)).await?))
             }
             Call::ListPendingFiles { origin, cursor, .. } => {
                 Ok(Reply::PendingFiles(Box::pin(self.list_pending_files(shard, user, *origin, *cursor)).await?))
@@ -79,6 +85,7 @@ impl NamespaceService {
                 let renewal = Box::pin(self.store.reads.poll_lease(shard, *poll)).await?;
                 Ok(Reply::Lease { renewal, is_root_trusted: user.is_root_trusted })
             }
+            Call::Snapshot(call) => Box::pin(self.serve_snapshot_call(shard, user, call)).await,
             Call::Peer { payload, .. } => Ok(Reply::Peer(Box::pin(self.serve_peer(shard, payload)).await?)),
             _ => {
                 let state = &self.state;

@@ -449,6 +449,10 @@ pub(crate) mod ranges {
         KeyRange::new(vec![EXPIRY], RowKey::Expiry { changed_at: through.saturating_add(1), inode: Inode(0) }.encode())
     }
 
+    pub fn get_tombstone_range() -> KeyRange {
+        KeyRange::with_prefix([TOMBSTONE])
+    }
+
     pub fn get_retained_range() -> KeyRange {
         KeyRange::with_prefix([RETAINED])
     }
@@ -473,7 +477,7 @@ pub(crate) mod ranges {
 
     /// The key ranges of a data shard that hold every row for which [`crate::rows::list_row_manifests`] is not empty.
     pub fn list_manifest_ranges() -> Vec<KeyRange> {
-        [FILE, TOMBSTONE, VERSION, RETAINED, DISPLACED].map(|tag| KeyRange::with_prefix([tag])).into()
+        [FILE, TOMBSTONE, VERSION, RETAINED, DISPLACED, TOUCHED].map(|tag| KeyRange::with_prefix([tag])).into()
     }
 
     /// The `Unlinked` rows of a directory from the name hash `start` on.

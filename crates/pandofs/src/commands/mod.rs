@@ -6,6 +6,7 @@ mod bench;
 mod bench_costs;
 mod bench_report;
 mod certificate;
+mod clone;
 mod conflicts;
 mod create_site;
 mod dev;
@@ -23,8 +24,10 @@ mod retire;
 mod revoke;
 mod server;
 mod site;
+mod snapshot;
 mod status;
 mod sync;
+mod user_snapshots;
 
 use anyhow::Result;
 use clap::Subcommand;
@@ -37,12 +40,15 @@ pub enum Command {
     Server(server::ServerCommand),
     Mount(mount::MountCommand),
     Sync(sync::SyncCommand),
+    Clone(clone::CloneCommand),
     Status(status::StatusCommand),
     Monitor(monitor::MonitorCommand),
     #[command(subcommand)]
     Conflicts(conflicts::ConflictsCommand),
     #[command(subcommand)]
     Incomplete(incomplete::IncompleteCommand),
+    #[command(subcommand)]
+    Snapshot(snapshot::SnapshotCommand),
     #[command(subcommand)]
     Node(node::NodeCommand),
     #[command(subcommand)]
@@ -66,10 +72,12 @@ impl Command {
             Self::Server(command) => command.run(),
             Self::Mount(command) => command.run(),
             Self::Sync(command) => command.run(),
+            Self::Clone(command) => command.run(),
             Self::Status(command) => command.run(),
             Self::Monitor(command) => command.run(),
             Self::Conflicts(command) => command.run(),
             Self::Incomplete(command) => command.run(),
+            Self::Snapshot(command) => command.run(),
             Self::Node(command) => command.run(),
             Self::Site(command) => command.run(),
             Self::Certificate(command) => command.run(),

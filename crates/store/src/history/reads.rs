@@ -25,6 +25,16 @@ impl RowsAsOf<'_> {
         self.table.get_as_of(key, self.timestamp)
     }
 
+    /// The present value of the row, without the prepared transactions.
+    pub fn get_live(&self, key: &[u8]) -> Option<Bytes> {
+        self.table.get(key)
+    }
+
+    /// The present value of a row that [`Self::get`] finds, or its last one if it has been deleted since.
+    pub fn get_latest(&self, key: &[u8]) -> Option<Bytes> {
+        self.get_live(key).or_else(|| self.table.get_last_value(key))
+    }
+
     /// `limit` bounds the history rows that are read, of which the page can have fewer.
     pub fn scan(&self, range: &KeyRange, limit: ScanLimit) -> HistoryPage {
         self.table.scan_as_of(range, self.timestamp, limit)

@@ -1,0 +1,150 @@
+//! Named snapshots: their creation and deletion, their schedule, and reads of the tree as of one.
+
+mod reader;
+mod reads;
+pub(crate) mod schedule;
+pub(crate) mod space;
+
+use std::time::Duration;
+
+use pandofs_protocol::{
+    Error, MAX_MANUAL_SNAPSHOT_COUNT, Reply, Snapshot, SnapshotCall, SnapshotDefinition, SnapshotKind, SnapshotStatus,
+    find_snapshot, validate_snapshot_name,
+};
+use pandofs_runtime::HashSet;
+use pandofs_store::{SnapshotEvent, StoreError};
+use pandofs_transport::{ShardId, SiteId};
+
+use crate::permissions::User;
+use crate::service::{Failure, NamespaceService};
+
+type SnapshotResult<T> = Result<T, Failure<StoreError>>;
+
+impl NamespaceService {
+    pub(crate) async fn serve_snapshot_call(
+        &self,
+        shard: ShardId,
+        user: &User,
+        call: &SnapshotCall,
+    ) -> SnapshotResult<Reply> {
+        let result = match *call {
+            SnapshotCall::Create { id, ref name, lifetime } => self.create_snapshot(user, id, name, lifetime).await,
+            SnapshotCall::List => self.list_snapshots(user).await.map(Reply::Snapshots),
+            SnapshotCall::ListStatuses => self.list_snapshot_statuses(user).await.map(Reply::SnapshotStatuses),
+            SnapshotCall::Delete { id } => self.delete_snapshot(user, id).await,
+            SnapshotCall::Enter { directory, timestamp } => {
+                self.enter_snapshot(shard, user, directory, timestamp).await
+            }
+            SnapshotCall::Lookup { parent, ref name, .. } => self.look_up_in_snapshot(shard, user, parent, name).await,
+            SnapshotCall::ListDirectory { directory, cursor, .. } => {
+                self.list_in_snapshot(shard, user, directory, cursor).await
+            }
+            SnapshotCall::ReadFiles { ref files, mask } => self.read_snapshot_files(shard, user, files, mask).await,
+        };
+        result.map_err(|failure| match failure {
+            Failure::Store(StoreError::HistoryExpired) => Error::StaleInode.into(),
+            Failure::Store(StoreError::SiteRefused) => Error::SiteRefused.into(),
+            failure => failure,
+        })
+    }
+
+    async fn list_snapshots(&self, user: &User) -> SnapshotResult<Vec<Snapshot>> {
+        self.store.reads.wait_for_acknowledged(ShardId::TOPOLOGY).await?;
+        let (mut snapshots, site_names) = (self.store.shards.list_snapshots(), &self.state.site_names);
+        let describe_retirement = |(origin, timestamp): (SiteId, u64)| {
+            let (name, kind) = (format!("retired-{}", site_names[origin.to_index()]), SnapshotKind::Retirement);
+            let definition = SnapshotDefinition {
+                id: timestamp,
+                name,
+                kind,
+                origin,
+                owner_uid: 0,
+                created_at: timestamp,
+                expires_at: None,
+            };
+            Snapshot { definition, timestamp }
+        };
+        snapshots.extend(
+            self.store.shards.list_retirement_pins().into_iter().filter(|_| user.is_root()).map(describe_retirement),
+        );
+        let mut snapshots = assign_distinct_names(snapshots, site_names);
+        snapshots.sort_by_key(|snapshot| snapshot.definition.created_at);
+        Ok(snapshots)
+    }
+
+    async fn create_snapshot(
+        &self,
+        user: &User,
+        id: u64,
+        name: &str,
+        lifetime: Option<Duration>,
+    ) -> SnapshotResult<Reply> {
+        validate_snapshot_name(name)?;
+        let (store, state, name, owner_uid) = (self.store.clone(), self.state.clone(), name.to_owned(), user.get_uid());
+        let choose_event = move |snapshots: Vec<Snapshot>| {
+            let snapshots = assign_distinct_names(snapshots, &state.site_names);
+            let manual_count = snapshots.iter().filter(|each| each.definition.kind == SnapshotKind::Manual).count();
+            match find_snapshot(&snapshots, name.as_bytes()) {
+                _ if snapshots.iter().any(|each| each.definition.id == id) => return Ok(None),
+                Some(_) => return Err(Error::AlreadyExists),
+                None if manual_count >= MAX_MANUAL_SNAPSHOT_COUNT => return Err(Error::TooManySnapshots),
+                None if store.shards.is_out_of_space(ShardId::TOPOLOGY) => return Err(Error::MetadataDiskFull),
+                None => {}
+            }
+            let (created_at, kind, origin) = (store.router.runtime.get_wall_time(), SnapshotKind::Manual, store.site);
+            let expires_at = lifetime.and_then(|lifetime| created_at.checked_add(lifetime.as_nanos().try_into().ok()?));
+            Ok(Some(SnapshotEvent::Create(SnapshotDefinition {
+                id,
+                name,
+                kind,
+                origin,
+                owner_uid,
+                created_at,
+                expires_at,
+            })))
+        };
+        self.store.change_snapshots(choose_event).await??;
+        Ok(Reply::Snapshots(
+            self.list_snapshots(user).await?.into_iter().filter(|each| each.definition.id == id).collect(),
+        ))
+    }
+
+    async fn delete_snapshot(&self, user: &User, id: u64) -> SnapshotResult<Reply> {
+        let (is_root, uid) = (user.is_root(), user.get_uid());
+        let choose_event = move |snapshots: Vec<Snapshot>| match snapshots
+            .into_iter()
+            .map(|snapshot| snapshot.definition)
+            .find(|each| each.id == id)
+        {
+            Some(definition) if !is_root && uid != definition.owner_uid => Err(Error::NotPermitted),
+            definition => Ok(definition.map(SnapshotEvent::Delete)),
+        };
+        self.store.change_snapshots(choose_event).await??;
+        Ok(Reply::Done)
+    }
+
+    async fn list_snapshot_statuses(&self, user: &User) -> SnapshotResult<Vec<SnapshotStatus>> {
+        let (snapshots, incomplete) = (self.list_snapshots(user).await?, self.store.shards.list_incomplete_snapshots());
+        let describe_snapshot = |snapshot: Snapshot| SnapshotStatus {
+            is_complete: !incomplete.contains(&snapshot.timestamp),
+            space: self
+                .state
+                .snapshot_space
+                .get_space(&snapshot)
+                .filter(|_| snapshot.definition.kind != SnapshotKind::Retirement),
+            snapshot,
+        };
+        Ok(snapshots.into_iter().map(describe_snapshot).collect())
+    }
+}
+
+/// If sites have concurrently used one name, the oldest of `snapshots` keeps it, and the others get their site as a suffix.
+fn assign_distinct_names(mut snapshots: Vec<Snapshot>, site_names: &[String]) -> Vec<Snapshot> {
+    let mut names = HashSet::default();
+    for Snapshot { definition: SnapshotDefinition { name, origin, .. }, .. } in &mut snapshots {
+        while !names.insert(name.clone()) {
+            *name = format!("{name}.conflict-{}", site_names.get(origin.to_index()).map_or("", String::as_str));
+        }
+    }
+    snapshots
+}

@@ -1,0 +1,173 @@
+//! The named snapshots of a site, each of which pins one commit timestamp.
+//!
+//! The creation or deletion of a manual snapshot travels as an *event* in a merge record of the topology stream. A cut that has a
+//! creation ends at its timestamp for all origins, and the merge pins its own commit. So another site's copy has everything that
+//! the creator had, and no remote operation that followed the creation.
+//!
+//! Every change is part of a job, because a snapshot is also a recovery point of each origin until the site holds its file data.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures_util::future::try_join_all;
+use pandofs_data_sync::RecoveryPoints;
+use pandofs_runtime::codec::{Extensions, decode, encode};
+use pandofs_runtime::probe;
+use pandofs_transport::{Service, ShardId, SiteId};
+use pandofs_types::{Snapshot, SnapshotDefinition, SnapshotKind};
+use serde::{Deserialize, Serialize};
+use tokio::sync::oneshot;
+
+use super::owners::list_retentions;
+use super::{RetainedHistory, RetentionOwner, create_retention_write};
+use crate::replication::log::Item;
+use crate::shard::rows::{SNAPSHOT_PREFIX, decode_stored};
+use crate::transaction::body::scan_prefix;
+use crate::{Shards, Store, StoreError, VersionVector, Write, WriteBatch};
+
+/// Follows the vector of a merge record, and precedes its event.
+const EVENT_SUFFIX: u8 = 1;
+const CLOCK_QUERY_TIMEOUT: Duration = Duration::from_secs(2);
+/// Ends the wait of a request whose leader has been deposed.
+const JOB_TIMEOUT: Duration = Duration::from_secs(5);
+
+/// This is a streamed format.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum SnapshotEvent {
+    Create(SnapshotDefinition),
+    Delete(SnapshotDefinition),
+}
+
+impl SnapshotEvent {
+    pub(crate) fn from_item(item: &Item) -> Option<Self> {
+        let (_, suffix, event): (VersionVector, u8, _) = decode(item.is_merge_record.then_some(&item.payload)?).ok()?;
+        (suffix == EVENT_SUFFIX).then_some(event)
+    }
+
+    /// The merge record with which a site that has `merged` publishes the event.
+    pub(crate) fn encode_item(&self, timestamp: u64, merged: &VersionVector) -> Bytes {
+        let (payload, mut buffer) = (encode(&(merged, EVENT_SUFFIX, self)), Vec::new());
+        Item { timestamp, is_merge_record: true, payload, attachment: None }.encode(&mut buffer);
+        buffer.into()
+    }
+
+    /// Whether other sites apply it too.
+    pub(crate) fn is_published(&self) -> bool {
+        let (Self::Create(definition) | Self::Delete(definition)) = self;
+        definition.kind == SnapshotKind::Manual
+    }
+
+    pub(crate) fn get_created_kind(&self) -> Option<SnapshotKind> {
+        if let Self::Create(definition) = self { Some(definition.kind) } else { None }
+    }
+}
+
+#[derive(Serialize, Deserialize)]
+struct SnapshotRow {
+    snapshot: Snapshot,
+    extensions: Extensions,
+}
+
+/// A change that waits for the topology leader's next job.
+pub(crate) struct SnapshotRequest {
+    /// Takes the site's snapshots.
+    pub choose_event: Box<dyn FnOnce(Vec<Snapshot>) -> Option<SnapshotEvent>>,
+    pub result: oneshot::Sender<Result<(), StoreError>>,
+}
+
+/// Ends the cut from `after` to `through` at its first creation, and returns the events that remain in it. `events` have their
+/// origins and timestamps. The cut stays causally closed, because a timestamp exceeds those that it depends on.
+pub(crate) fn end_cut_at_snapshot<'a>(
+    events: impl Iterator<Item = (SiteId, u64, &'a SnapshotEvent)>,
+    after: &VersionVector,
+    through: &mut VersionVector,
+) -> Vec<SnapshotEvent> {
+    let mut events = Vec::from_iter(events.filter(|&(origin, timestamp, _)| timestamp <= through.get(origin)));
+    events.sort_by_key(|&(_, timestamp, _)| timestamp);
+    if let Some(&(_, end, _)) = events.iter().find(|(_, _, event)| matches!(event, SnapshotEvent::Create(_))) {
+        probe!("store.cut_ended_at_snapshot");
+        *through = through.iterate().map(|(origin, limit)| (origin, limit.min(end).max(after.get(origin)))).collect();
+        events.retain(|&(_, timestamp, _)| timestamp <= end);
+    }
+    events.into_iter().map(|(_, _, event)| event.clone()).collect()
+}
+
+impl Shards {
+    /// Oldest first, in an order that all sites share. The node must hold a replica of the topology shard.
+    pub fn list_snapshots(&self) -> Vec<Snapshot> {
+        let rows = scan_prefix(&self.get_replica(ShardId::TOPOLOGY).borrow().table, SNAPSHOT_PREFIX);
+        let mut snapshots = Vec::from_iter(rows.iter().map(|(_, value)| decode_stored::<SnapshotRow>(value).snapshot));
+        snapshots.sort_by_key(|Snapshot { definition, .. }| (definition.created_at, definition.id));
+        snapshots
+    }
+
+    /// For each retired site whose window is still retained, the timestamp of its first pin.
+    pub fn list_retirement_pins(&self) -> Vec<(SiteId, u64)> {
+        let retentions = list_retentions(&self.get_replica(ShardId::TOPOLOGY).borrow().table);
+        let find_pin = |(owner, retained): (_, RetainedHistory)| match owner {
+            RetentionOwner::Retirement(site) => Some((site, *retained.pins.first()?)),
+            _ => None,
+        };
+        retentions.into_iter().filter_map(find_pin).collect()
+    }
+
+    /// The timestamps of the snapshots of which the site can lack file data.
+    pub fn list_incomplete_snapshots(&self) -> BTreeSet<u64> {
+        self.load_recovery_points().values().flat_map(RecoveryPoints::list_incomplete_snapshots).collect()
+    }
+
+    /// Adds the effects of `events` to the `writes` of a job with `timestamp`. If there are any, it returns the timestamps of the
+    /// snapshots that exist after the job.
+    pub(crate) fn apply_snapshot_events(
+        &self,
+        events: &[SnapshotEvent],
+        timestamp: u64,
+        writes: &mut WriteBatch,
+    ) -> Option<BTreeSet<u64>> {
+        events.first()?;
+        let mut timestamps =
+            BTreeMap::from_iter(self.list_snapshots().iter().map(|each| (each.definition.id, each.timestamp)));
+        for event @ (SnapshotEvent::Create(definition) | SnapshotEvent::Delete(definition)) in events {
+            let key = Bytes::from([SNAPSHOT_PREFIX, &definition.id.to_be_bytes()].concat());
+            let mut retained = RetainedHistory::default();
+            if matches!(event, SnapshotEvent::Create(_)) {
+                let snapshot = Snapshot { definition: definition.clone(), timestamp };
+                writes.push(Write::Put {
+                    key,
+                    value: encode(&SnapshotRow { snapshot, extensions: Extensions::default() }),
+                });
+                retained.pins.push(timestamp);
+                timestamps.insert(definition.id, timestamp);
+            } else {
+                writes.push(Write::Delete { key });
+                timestamps.remove(&definition.id);
+            }
+            writes.push(create_retention_write(RetentionOwner::Snapshot(definition.id), &retained));
+        }
+        Some(timestamps.into_values().collect())
+    }
+}
+
+impl Store {
+    /// Commits the event, if any, that `choose_event` derives from the site's snapshots, or returns its error. This node must lead
+    /// the topology shard. A new snapshot has every transaction that was acknowledged before the call.
+    pub async fn change_snapshots<E: 'static>(
+        &self,
+        choose_event: impl FnOnce(Vec<Snapshot>) -> Result<Option<SnapshotEvent>, E> + 'static,
+    ) -> Result<Result<(), E>, StoreError> {
+        // The replies raise the clock above all commit timestamps.
+        let query_clock =
+            |shard| self.router.call_leader::<_, ()>(self.site, shard, Service::Leadership, &(), CLOCK_QUERY_TIMEOUT);
+        try_join_all(self.router.layout.list_shards().map(query_clock)).await.map_err(|_| StoreError::Aborted)?;
+        self.shards.get_leader(ShardId::TOPOLOGY)?;
+        let ((error_sender, mut error), (result, receiver)) = (oneshot::channel(), oneshot::channel());
+        let choose_event =
+            Box::new(|snapshots| choose_event(snapshots).map_err(|error| error_sender.send(error)).ok().flatten());
+        self.replication.snapshot_requests.borrow_mut().push(SnapshotRequest { choose_event, result });
+        let Ok(Ok(result)) = self.router.runtime.run_with_timeout(JOB_TIMEOUT, receiver).await else {
+            return Err(StoreError::OutcomeUnknown);
+        };
+        result.map(|()| error.try_recv().map_or(Ok(()), Err))
+    }
+}

@@ -16,6 +16,6 @@ pub enum Error {
     #[error("the kernel did not adopt the size of the file before the timeout")]
     StaleSize,
     /// The kernel does not report it, and asks again for the pages that it needs.
-    #[error("the read-ahead keeps pages locked that the mount must drop")]
+    #[error("the read-ahead keeps pages locked for which another call waits")]
     RefusedReadAhead,
 }

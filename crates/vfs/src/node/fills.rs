@@ -7,7 +7,7 @@ use pandofs_client::open_file::File;
 
 use super::{Node, find_saved_version, run_until};
 use crate::Error;
-use crate::state::pages::{Activity, PageEvent, may_read_ahead_continue};
+use crate::state::pages::{Activity, PageEvent};
 use crate::state::readers::ReaderEvent;
 use crate::state::running_reads::ReadEvent;
 use crate::state::turns::TurnEvent;
@@ -15,7 +15,7 @@ use crate::state::turns::TurnEvent;
 /// The kernel repeats a page fault that has failed, and then holds the lock of its process's address space. So for this
 /// long, further fills of that page fail at once.
 const FAULT_RETRY_TIME: Duration = Duration::from_millis(100);
-/// The kernel ignores all sizes during a cached write that extends the file, and that write can wait for this fill's page.
+/// The kernel ignores all sizes during a truncation, and a cached write that extends the file. Both can wait for this fill's page.
 const SHORT_FILL_TIMEOUT: Duration = Duration::from_secs(2);
 /// A fill that takes longer is probably waiting for another site or mount.
 const STALL_TIME: Duration = Duration::from_millis(200);
@@ -43,13 +43,19 @@ impl Node {
         // A fill without the level must not delay a recall, because its grant can be waiting for the same commit.
         let has_level = file.get_level() >= file.get_page_level();
         let _read = (self.start_cached_read(thread), has_level.then(|| self.continue_read(thread)));
-        let _fill = self.start_activity(Activity::Fill { pages: self.align_range(range.clone()), start_time });
+        let is_read_ahead =
+            length as u64 > self.mount.features.page_bytes || self.get_state().pages.is_continuation(thread, offset);
+        let _fill =
+            self.start_activity(Activity::Fill { pages: self.align_range(range.clone()), start_time, is_read_ahead });
         let refusal_count = self.get_state().pages.get_refusal_count();
-        let refusal = self
-            .wait_until(|state| may_read_ahead_continue(&range) && state.pages.get_refusal_count() != refusal_count);
-        let result = run_until(self.read_current_pages(file, offset, length), refusal).await;
+        let refusal = self.wait_until(|state| is_read_ahead && state.pages.get_refusal_count() != refusal_count);
+        let result = run_until(self.read_current_pages(file, offset, length, is_read_ahead), refusal).await;
+        self.apply_page_event(PageEvent::FillEnded { thread, range: range.clone() });
         let data = result.ok_or(Error::RefusedReadAhead)?.inspect_err(|&error| {
-            if length as u64 <= self.mount.features.page_bytes && error != pandofs_client::Error::Cancelled.into() {
+            if length as u64 <= self.mount.features.page_bytes
+                && error != Error::RefusedReadAhead
+                && error != pandofs_client::Error::Cancelled.into()
+            {
                 self.failed_fill.set(Some(FailedFill { offset, error, time: self.get_time() }));
             }
         })?;
@@ -63,7 +69,13 @@ impl Node {
     }
 
     /// Repeats the read until the kernel may have its result at once.
-    async fn read_current_pages(&self, file: &File, offset: u64, length: usize) -> Result<Bytes, Error> {
+    async fn read_current_pages(
+        &self,
+        file: &File,
+        offset: u64,
+        length: usize,
+        is_read_ahead: bool,
+    ) -> Result<Bytes, Error> {
         loop {
             let data = file.read_pages(offset, length).await?;
             self.check_retirement()?;
@@ -71,7 +83,15 @@ impl Node {
             if self.get_state().pages.has_activity(Activity::Suspension) {
                 self.wait_until(|state| !state.pages.has_activity(Activity::Suspension)).await;
             } else if data.len() < length && !self.get_state().size.allows_short_fill() {
-                self.wait_for_size(SHORT_FILL_TIMEOUT, |state| state.size.allows_short_fill()).await?;
+                let size = self.wait_for_size(SHORT_FILL_TIMEOUT, |state| state.size.allows_short_fill());
+                match is_read_ahead {
+                    true => self
+                        .get_runtime()
+                        .run_with_timeout(STALL_TIME, size)
+                        .await
+                        .or(Err(Error::RefusedReadAhead))??,
+                    false => size.await?,
+                }
             } else if !delay.is_zero() {
                 self.get_runtime().sleep(delay).await;
             } else {

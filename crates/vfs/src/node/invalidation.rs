@@ -19,7 +19,7 @@ const FIRST_PROBE_INTERVAL: Duration = Duration::from_millis(2);
 const MAX_PROBE_INTERVAL: Duration = Duration::from_secs(1);
 /// A call on the pages of a waiting cached write that takes longer has reached the page that the write keeps locked.
 const WRITTEN_PAGE_TIMEOUT: Duration = Duration::from_millis(250);
-/// A call that takes longer beside a long fill can have reached a further page of that read-ahead.
+/// A call that takes longer beside a read-ahead can have reached one of its further pages.
 const READ_AHEAD_TIMEOUT: Duration = Duration::from_millis(10);
 
 impl Node {

@@ -22,7 +22,7 @@ impl Node {
                 let hold_time = self.get_state().turns.get_hold_time(self.get_time());
                 self.get_runtime().sleep(hold_time).await;
             }
-        } else if !self.get_state().size.may_write_continue() {
+        } else if !self.get_state().size.may_write_continue() && !self.get_state().size.may_truncation_continue() {
             return None;
         }
         if !self.has_handle(HandleId::is_writable) {

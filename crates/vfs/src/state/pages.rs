@@ -1,5 +1,6 @@
 //! Which pages the kernel can have of a node, and the running requests that keep pages or the inode locked.
 
+use std::collections::VecDeque;
 use std::ops::Range;
 use std::time::Duration;
 
@@ -8,12 +9,14 @@ use super::UNKNOWN_THREAD;
 pub const ALL_PAGES: Range<u64> = 0..1 << 62;
 /// The lowest limit that a kernel has for one request.
 const MIN_FULL_FILL_BYTES: u64 = 128 << 10;
+const MAX_CONTINUATION_COUNT: usize = 64;
 
 /// Something that is in progress on a node.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Activity {
-    /// The kernel keeps `pages` locked, and they have no data.
-    Fill { pages: Range<u64>, start_time: Duration },
+    /// The kernel keeps `pages` locked, and they have no data. It locks all pages of a read-ahead at once, and sends its
+    /// requests one at a time, so further pages can be locked too. It reports no error of a read-ahead.
+    Fill { pages: Range<u64>, start_time: Duration, is_read_ahead: bool },
     /// Each of `pages` is either locked or has data.
     CachedWrite { pages: Range<u64> },
     /// Its caller holds the inode lock.
@@ -42,7 +45,12 @@ pub enum PageEvent {
     FoundOutdated,
     CachedWriteEnded,
     AllDropped,
-    /// The waiting fills that can be part of a longer read-ahead must fail.
+    /// A fill has been served or has failed.
+    FillEnded {
+        thread: u32,
+        range: Range<u64>,
+    },
+    /// The waiting fills of a read-ahead must fail.
     ReadAheadRefused,
 }
 
@@ -60,15 +68,12 @@ pub struct PageState {
     /// Covers the fills since the last cached write. The thread is unknown if they were by several.
     recent_fills: Option<(u32, Range<u64>)>,
     refusal_count: u64,
+    /// The thread and the end of each recent fill that can have been cut at the limit of a request.
+    continuations: VecDeque<(u32, u64)>,
 }
 
 pub fn intersect_ranges(first: &Range<u64>, second: &Range<u64>) -> Option<Range<u64>> {
     Some(first.start.max(second.start)..first.end.min(second.end)).filter(|range| !range.is_empty())
-}
-
-/// The kernel locks all pages of a read-ahead at once. If they exceed one request, it sends the next only after the reply.
-pub fn may_read_ahead_continue(fill: &Range<u64>) -> bool {
-    fill.end - fill.start >= MIN_FULL_FILL_BYTES
 }
 
 impl PageState {
@@ -89,8 +94,20 @@ impl PageState {
             PageEvent::FoundOutdated => (self.has_pages, self.has_outdated_pages) = (true, true),
             PageEvent::CachedWriteEnded => self.recent_fills = None,
             PageEvent::AllDropped => (self.has_pages, self.has_outdated_pages) = (false, false),
+            PageEvent::FillEnded { thread, range } => {
+                self.continuations.retain(|&continuation| continuation != (thread, range.start));
+                if range.end - range.start >= MIN_FULL_FILL_BYTES {
+                    self.continuations.truncate(MAX_CONTINUATION_COUNT - 1);
+                    self.continuations.push_front((thread, range.end));
+                }
+            }
             PageEvent::ReadAheadRefused => self.refusal_count += 1,
         }
+    }
+
+    /// Whether a fill at `offset` can be the rest of a read-ahead.
+    pub fn is_continuation(&self, thread: u32, offset: u64) -> bool {
+        self.continuations.contains(&(thread, offset))
     }
 
     pub fn get_refusal_count(&self) -> u64 {
@@ -99,9 +116,9 @@ impl PageState {
 
     /// Whether the kernel can keep pages before `end` locked that no request has named yet.
     pub fn may_have_unsent_fill(&self, end: u64) -> bool {
-        self.activities.iter().any(|activity| {
-            matches!(activity, Activity::Fill { pages, .. } if may_read_ahead_continue(pages) && pages.end < end)
-        })
+        self.activities
+            .iter()
+            .any(|activity| matches!(activity, Activity::Fill { pages, is_read_ahead: true, .. } if pages.end < end))
     }
 
     pub fn has_pages(&self) -> bool {

@@ -161,6 +161,11 @@ impl SizeState {
         self.may_write_continue
     }
 
+    /// Whether the kernel can still be dropping the pages after a truncation. It ignores other sizes until then.
+    pub fn may_truncation_continue(&self) -> bool {
+        self.is_forced
+    }
+
     pub fn has_unconfirmed_growth(&self) -> bool {
         self.has_unconfirmed_growth
     }

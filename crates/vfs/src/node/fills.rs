@@ -7,7 +7,7 @@ use pandofs_client::open_file::File;
 
 use super::{Node, find_saved_version, run_until};
 use crate::Error;
-use crate::state::pages::{Activity, PageEvent};
+use crate::state::pages::{Activity, MIN_FULL_FILL_BYTES, PageEvent};
 use crate::state::readers::ReaderEvent;
 use crate::state::running_reads::ReadEvent;
 use crate::state::turns::TurnEvent;
@@ -65,6 +65,9 @@ impl Node {
         self.apply_read_event(ReadEvent::Answered { thread });
         self.apply_page_event(PageEvent::Filled { thread, range });
         self.apply_turn_event(TurnEvent::Filled { arrival_time: start_time, version: find_saved_version(file) });
+        if data.len() as u64 >= MIN_FULL_FILL_BYTES {
+            self.apply_turn_event(TurnEvent::Scanned);
+        }
         Ok(data)
     }
 

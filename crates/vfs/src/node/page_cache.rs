@@ -19,8 +19,7 @@ impl Node {
     async fn lock_inode_for_return(&self) -> Option<InodeLock> {
         if self.has_handle(HandleId::is_mappable) {
             if self.may_have_stores() || self.get_state().pages.find_oldest_fill_time().is_some() {
-                let hold_time = self.get_state().turns.get_hold_time(self.get_time());
-                self.get_runtime().sleep(hold_time).await;
+                self.wait_for_end_of_turn().await;
             }
         } else if !self.get_state().size.may_write_continue() && !self.get_state().size.may_truncation_continue() {
             return None;
@@ -37,6 +36,14 @@ impl Node {
         let inode_lock = run_until(self.mount.kernel.lock_inode(self.id), stall).await?.ok()?;
         self.apply_size_event(SizeEvent::InodeLocked);
         Some(inode_lock)
+    }
+
+    async fn wait_for_end_of_turn(&self) {
+        let recall_time = self.get_time();
+        let get_delay = || self.get_state().turns.get_end_time(recall_time).saturating_sub(self.get_time());
+        while !get_delay().is_zero() {
+            self.get_runtime().sleep(get_delay()).await;
+        }
     }
 
     /// Whether the owner of the inode lock can be waiting for another site, or for a file that another mount holds. A

@@ -8,7 +8,7 @@ use super::UNKNOWN_THREAD;
 
 pub const ALL_PAGES: Range<u64> = 0..1 << 62;
 /// The lowest limit that a kernel has for one request.
-const MIN_FULL_FILL_BYTES: u64 = 128 << 10;
+pub const MIN_FULL_FILL_BYTES: u64 = 128 << 10;
 const MAX_CONTINUATION_COUNT: usize = 64;
 
 /// Something that is in progress on a node.

@@ -33,7 +33,7 @@ def run_experiment(directory, name):
 
 
 def run_experiments(directory, pattern=""):
-    for module in "sizes", "pages", "lifetime", "unprivileged":
+    for module in "sizes", "pages", "lifetime", "random_calls", "unprivileged":
         importlib.import_module(module)
     results = [run_experiment(Path(directory), name) for name in EXPERIMENTS if re.search(pattern, name)]
     return bool(results) and all(results)

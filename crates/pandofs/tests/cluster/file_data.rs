@@ -9,7 +9,6 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::thread;
 use std::time::Duration;
 
-use nix::libc::ENODEV;
 use rustix::fs::{AtFlags, SeekFrom, StatxFlags, XattrFlags, seek, setxattr, statx};
 use rustix::io::Errno;
 
@@ -259,7 +258,7 @@ fn a_lock_brings_the_other_open_files_of_its_process_up_to_date() {
 }
 
 #[test]
-fn one_mount_at_a_time_maps_a_file_for_writing() {
+fn mounts_that_map_a_file_for_writing_see_each_others_stores() {
     let (_cluster, mounts) = start_two_mounts();
     let paths = mounts.map(|mount| mount.join("f"));
     fs::write(&paths[0], [0]).unwrap();
@@ -268,9 +267,12 @@ fn one_mount_at_a_time_maps_a_file_for_writing() {
         let mappings = [0, 1].map(|_| Mapping::new(&open_for_update(path), 1, true).unwrap());
         assert_eq!(mappings[0].load_bytes(), [round]);
         mappings[1].store_bytes(0, &[round + 1]);
-        let error = Mapping::new(&open_for_update(other_path), 1, true).err().unwrap();
-        assert_eq!(error.raw_os_error(), Some(ENODEV));
-        Mapping::new(&File::open(other_path).unwrap(), 1, false).unwrap();
+        let other_mapping = Mapping::new(&open_for_update(other_path), 1, true).unwrap();
+        assert_eq!(other_mapping.load_bytes(), [round + 1]);
+        other_mapping.store_bytes(0, &[100]);
+        assert_eq!(mappings[0].load_bytes(), [100]);
+        mappings[1].store_bytes(0, &[round + 1]);
+        assert_eq!(Mapping::new(&File::open(other_path).unwrap(), 1, false).unwrap().load_bytes(), [round + 1]);
     }
 }
 

@@ -1,7 +1,8 @@
 #!/usr/bin/env python3
 """A process maps a counter, and changes it only under `flock`. Its mount is paused while the nodes restart, and a second mount maps it too.
 Both then increment the counter in turn. The first also holds a lock on another mapped file throughout. Control: no restart.
-Right outcome: the counter has each increment. A store to the other file succeeds, and the second mount's mapping shows it."""
+Right outcome: the counter has each increment. A store to the other file succeeds, and the second mount's mapping shows it.
+If the pause has outlasted the lease of that lock, the store can instead fail without effect."""
 
 import fcntl
 import mmap
@@ -14,6 +15,7 @@ from pathlib import Path
 from common import IS_CONTROL, PROCESS_CONTEXT, Cluster, Result, find_processes, run_case
 
 ROUND_COUNT = 20
+LOCK_LEASE_SECONDS = 15
 
 
 def map_file(path: Path) -> tuple[int, mmap.mmap]:
@@ -54,11 +56,13 @@ def check_counter(work_directory: Path) -> Result:
     increment_counter(*first)
     time.sleep(3)
     (mount_pid,) = find_processes(mount)
+    start_time = time.monotonic()
     if not IS_CONTROL:
         os.kill(mount_pid, signal.SIGSTOP)
         is_paused.set()
         restarter.join()
     second, other_held = map_file(other_mount / "counter"), map_file(other_mount / "held")
+    pause_seconds = time.monotonic() - start_time
     os.kill(mount_pid, signal.SIGCONT)
     for _ in range(ROUND_COUNT):
         increment_counter(*first)
@@ -69,7 +73,8 @@ def check_counter(work_directory: Path) -> Result:
     writer.join()
     count, is_fenced = (other_mount / "counter").read_bytes()[0], writer.exitcode != 0
     held_byte = other_held[1][0]
-    return Result(count == 2 * ROUND_COUNT + 1 and not is_fenced and held_byte == 2, f"{count=} {is_fenced=} {held_byte=}")
+    is_store_right = held_byte == 0 and pause_seconds > LOCK_LEASE_SECONDS if is_fenced else held_byte == 2
+    return Result(count == 2 * ROUND_COUNT + 1 and is_store_right, f"{count=} {is_fenced=} {held_byte=} {pause_seconds=:.1f}")
 
 
 run_case(check_counter)

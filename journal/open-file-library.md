@@ -39,6 +39,8 @@ kernel cannot write back dirty pages, and those have the bytes of the other vers
 the edit is refused if the kernel has any page that can be dirty, and those pages are dropped at each unlock and `close` while a
 handle can move back. So `ESTALE` remains if a process reads without a lock, and still has the file open (`used_handle_refuses_save`).
 
+A move back always counts as an edit, even for a `fallocate` without effect. Otherwise readers would get bytes that no version has.
+
 Two more rules replace `/proc`:
 
 - A buffer with an outdated handle has no attribute lease. The kernel then names the handle in a `GETATTR` before each `read` and
@@ -58,7 +60,7 @@ read under the lock. It had been harmless while the verdict on an edit was taken
 |---|---|---|
 | A marker was saved before an earlier store to a stalled file | A store got its edit number at its write-back, after the marker's. | It gets the number of the file's last commit. With the number 0, a barrier could never end beside a busy mapping. A barrier also waits for a truncation that waits for data, because that blocks the write-backs. |
 | An evicted holder truncated a file under the next holder's lock | It released its lock by itself, and so had no lock to lose when it learnt of the eviction. | A release needs a confirmed delegation too. That costs a round trip if the last confirmation is older than 2 s. |
-| An equal save made an unrelated later append leave a conflict copy | The duty to keep the base passed to the next commit of any handle. | A handle stays outdated until a commit has really kept a base. |
+| An equal save made an unrelated later append leave a conflict copy | The duty to keep the base passed to the next commit of any handle. | The duty ends when another client replaces that base, and the handle stays outdated until a commit has really kept one. Leaving the duty to that handle alone lost a version (`equal_save_lets_editor_drop_unread_version`). |
 | A truncation failed on full disks | It waited for the failed uploads of the bytes that it removes. | It waits for no upload. |
 | Two handles of a kept conflict copy fenced each other | One edited under the delegation of its former inode. | The first edit after a change of inode waits for a confirmation. |
 | A paused client's edit failed with `Unavailable` | The pause counted as silence of the nodes. Repeating the call failed at once, in the refusal period that the first had started. | A pause of the client extends the deadline of a call that has no request id. |

@@ -20,6 +20,8 @@ pub struct Edit<'a> {
     caller: Caller,
     user: Credentials,
     replaced: Range<u64>,
+    /// Set from a restoration until the first change. Readers then see bytes that a commit must make a version again.
+    needs_change: bool,
     activity: ActivityGuard,
 }
 
@@ -39,22 +41,27 @@ impl Edit<'_> {
     }
 
     pub fn punch_hole(&mut self, offset: u64, length: u64) -> Result<(), Error> {
+        let buffer = &self.file.buffer;
         self.apply_change(EditKind::Write, || {
-            self.file.buffer.editor.punch_hole(offset, length);
+            buffer.editor.punch_hole(offset, length);
             Ok(())
         })
     }
 
-    fn apply_change(&self, kind: EditKind, change: impl FnOnce() -> Result<(), ChunkError>) -> Result<(), Error> {
+    fn apply_change(&mut self, kind: EditKind, change: impl FnOnce() -> Result<(), ChunkError>) -> Result<(), Error> {
         self.caller.client.start_effect()?;
         let keeps_base = self.file.check_edit(&self.caller, &self.replaced) == EditVerdict::KeepBase;
         self.file.record_change(&self.user, kind, keeps_base, change)?;
+        self.needs_change = false;
         self.file.record_event(HandleEvent::Edited { has_lock: self.file.has_locks() });
         Ok(())
     }
 
     /// Call after the last edit. It suspends only if the edit clears set-id bits, which must not outlast it.
-    pub async fn finish(self) -> Result<(), Error> {
+    pub async fn finish(mut self) -> Result<(), Error> {
+        if self.needs_change {
+            self.set_size(self.file.get_size())?;
+        }
         let Self { file, caller, user, activity, .. } = self;
         drop(activity);
         if keeps_set_id_bits(&user) || !file.has_set_id_bits() {
@@ -80,7 +87,7 @@ impl File {
         self.wait_for_space(&caller, replaced.end != u64::MAX)
             .await
             .inspect_err(|&error| self.record_reported_error(error))?;
-        let mut fetched_base = None;
+        let (mut fetched_base, mut needs_change) = (None, false);
         loop {
             let waiter = buffer.wait_for_level(&caller, level.max(Level::Write)).await?;
             let base = Some(buffer.base_change_count.get());
@@ -91,6 +98,7 @@ impl File {
                 confirmation.inspect_err(|_| buffer.origin.is_delegation_unverified.set(true))?;
             } else if let EditVerdict::RestoreVersion(version) = self.check_edit(&caller, &replaced) {
                 Box::pin(buffer.restore_version(&caller, version)).await?;
+                needs_change = true;
             } else if !buffer.editor.is_dirty()
                 && buffer.editor.may_lack_chunks()
                 && fetched_base != base
@@ -105,6 +113,7 @@ impl File {
                     caller,
                     user,
                     replaced,
+                    needs_change,
                     activity: buffer.start_activity(Activity::Edit),
                 });
             }

@@ -76,6 +76,8 @@ pub(super) struct FileState {
     /// The edits of the running commit, and those made since its start.
     sent_edits: Option<EditBatch>,
     new_edits: Option<EditBatch>,
+    /// A commit that was to keep its base had the same content. Equal versions collapse, so the next one must keep it.
+    keeps_next_base: bool,
     /// The edit number at the start of the last commit. The stores of a later write-back can be that old.
     commit_number: u64,
     /// While it is positive, only write-backs are served.
@@ -95,6 +97,7 @@ impl FileState {
             failure: None,
             sent_edits: None,
             new_edits: None,
+            keeps_next_base: false,
             commit_number: 0,
             suspension_count: 0,
             generation: 0,
@@ -243,7 +246,7 @@ impl FileState {
     }
 
     pub fn replace_base(&mut self, base: Attributes) {
-        (self.base, self.generation) = (base, self.generation + 1);
+        (self.base, self.generation, self.keeps_next_base) = (base, self.generation + 1, false);
     }
 
     pub fn get_linkage(&self) -> Linkage {
@@ -299,7 +302,7 @@ impl FileState {
         batch.uninformed_handles.extend(handle);
         (batch.last_number, batch.ctime) = (stamp.number, stamp.time.max(last_ctime.add_nanoseconds(1)));
         (batch.is_mtime_explicit, batch.last_truncation) = (false, None);
-        batch.keeps_base |= keeps_base;
+        batch.keeps_base |= keeps_base || self.keeps_next_base;
         if kind != EditKind::WriteBack || !batch.shows_times {
             batch.mtime = stamp.time;
         }
@@ -333,10 +336,12 @@ impl FileState {
 
     /// The running commit has made `attributes` the visible version.
     pub fn finish_commit(&mut self, attributes: Attributes, is_content_unchanged: bool) {
-        // Equal versions collapse, so only a commit of other content leaves the base.
-        if self.sent_edits.take().is_some_and(|batch| batch.keeps_base) && !is_content_unchanged {
-            self.handles.record_kept_base();
-            self.new_edits.iter_mut().for_each(|batch| batch.keeps_base = false);
+        if self.sent_edits.take().is_some_and(|batch| batch.keeps_base) {
+            self.keeps_next_base = is_content_unchanged;
+            self.new_edits.iter_mut().for_each(|batch| batch.keeps_base = is_content_unchanged);
+            if !is_content_unchanged {
+                self.handles.record_kept_base();
+            }
         }
         (self.base, self.failure) = (attributes, None);
         self.observe_visible_version(attributes);

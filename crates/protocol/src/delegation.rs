@@ -181,6 +181,9 @@ pub struct NewVersion {
     pub is_rewrite: bool,
     /// Whether all edits since the base are stores to mappings, which keep the set-id bits.
     pub has_only_stores: bool,
+    /// Whether empty content may use the reserve of a full disk. A client sets it only after [`Error::MetadataDiskFull`], and
+    /// so knows that it must not buffer the writes that follow.
+    pub may_use_reserve: bool,
     /// If set, the commit fails with [`Error::LocksLost`] unless this holder still has locks.
     pub lock_holder: Option<LockRegistration>,
     /// Set together with the content, which saves `cp -p` a call.

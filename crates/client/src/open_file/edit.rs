@@ -57,13 +57,18 @@ impl Edit<'_> {
         Ok(())
     }
 
-    /// Call after the last edit. It suspends only if the edit clears set-id bits, which must not outlast it.
+    /// Call after the last edit. It suspends only if the edit clears set-id bits, which must not outlast it, or if the
+    /// disks are known to be full.
     pub async fn finish(mut self) -> Result<(), Error> {
         if self.needs_change {
             self.set_size(self.file.get_size())?;
         }
         let Self { file, caller, user, activity, .. } = self;
         drop(activity);
+        // A shell ignores the error of `close`, and would leave an empty file without a message.
+        if file.buffer.is_below_reserve.get() && file.get_size() > 0 {
+            file.save_edits(&caller, false).await.inspect_err(|&error| file.record_reported_error(error))?;
+        }
         if keeps_set_id_bits(&user) || !file.has_set_id_bits() {
             return Ok(());
         }

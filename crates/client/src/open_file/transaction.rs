@@ -125,7 +125,7 @@ impl Client {
                     Box::pin(member.buffer.get_writer().commit_members(vec![member], slot)).await;
                 }
             }
-            Err(error) => members.iter().for_each(|member| member.buffer.record_failure(error)),
+            Err(error) => members.iter().for_each(|member| member.handle_error(error)),
         }
     }
 
@@ -150,12 +150,21 @@ impl Client {
 }
 
 impl Member {
+    /// The whole call has failed. A truncation to zero frees space, and so is repeated with the reserve of a full disk.
+    fn handle_error(&self, error: Error) {
+        let is_empty = self.manifest.as_ref().is_some_and(|manifest| manifest.get_size() == 0);
+        if error != NamespaceError::MetadataDiskFull.into() || !is_empty || self.buffer.is_below_reserve.replace(true) {
+            self.buffer.record_failure(error);
+        }
+    }
+
     fn apply_commit(self, attributes: Option<Attributes>) {
         let Self { buffer, commit, manifest } = self;
         if let Some((attributes, manifest)) = attributes.zip(manifest) {
             probe!("client.open_file_revived" if commit.version.as_ref().is_some_and(|version| version.target != CommitTarget::File));
             buffer.follow_inode(attributes);
             buffer.origin.is_delegation_unverified.set(false);
+            buffer.is_below_reserve.update(|is_below| is_below && attributes.size == 0);
             let shown = buffer.shared.get_attributes();
             let mut state = buffer.lock_state();
             state.finish_commit(attributes, manifest == buffer.editor.get_base());
@@ -292,6 +301,7 @@ impl Buffer {
             keeps_base: batch.keeps_base,
             is_rewrite: batch.is_rewrite,
             has_only_stores: !batch.shows_times,
+            may_use_reserve: self.is_below_reserve.get(),
             lock_holder: self.get_locks().get_registration(),
             atime: batch.atime,
             ctime: TimeUpdate::At(batch.ctime),

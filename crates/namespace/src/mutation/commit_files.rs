@@ -35,10 +35,12 @@ pub(crate) fn validate_commits(CommitFiles { files, .. }: &CommitFiles) -> Resul
     files.iter().filter_map(|commit| commit.locks.as_ref()).try_for_each(|(_, locks)| validate_locks(locks))
 }
 
-/// Whether `commits` only return delegations and truncate files to zero.
+/// Whether `commits` only return delegations and truncate files to zero with
+/// [`NewVersion::may_use_reserve`].
 pub(super) fn stores_no_data(commits: &CommitFiles) -> bool {
-    let is_empty =
-        |version: &NewVersion| validate_manifest(&version.content.manifest).is_ok_and(|content| content.size == 0);
+    let is_empty = |version: &NewVersion| {
+        version.may_use_reserve && validate_manifest(&version.content.manifest).is_ok_and(|content| content.size == 0)
+    };
     commits.files.iter().filter_map(|file| file.version.as_deref()).all(is_empty)
 }
 

@@ -62,6 +62,7 @@ impl Buffer {
             keeps_base: false,
             is_rewrite: false,
             has_only_stores: false,
+            may_use_reserve: false,
             lock_holder: None,
             atime: None,
             ctime: edit_time,

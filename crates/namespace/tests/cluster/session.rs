@@ -246,6 +246,7 @@ impl Session {
             keeps_base: false,
             is_rewrite: false,
             has_only_stores: false,
+            may_use_reserve: false,
             lock_holder: None,
             atime: None,
             ctime: TimeUpdate::Now,

@@ -2,11 +2,10 @@
 """The metadata disks of a site are below their reserve. A script runs `echo new > config`. Control: the disks have space.
 Right outcome: the command fails, or the file has its old or its new content."""
 
-import shutil
 import time
 from pathlib import Path
 
-from common import IS_CONTROL, MIB, Cluster, Result, limit_disks, run_case, run_command, wait_until
+from common import IS_CONTROL, MIB, Cluster, Result, limit_disks, reduce_free_space, run_case, run_command, wait_until
 
 AVAILABLE_BYTES = 5 * MIB
 
@@ -19,7 +18,7 @@ def check_redirection(work_directory: Path) -> Result:
     cluster.sync_sites()
     if not IS_CONTROL:
         for directory in (cluster.directory / "data").glob("austin-*"):
-            run_command("fallocate", "--length", shutil.disk_usage(directory).free - AVAILABLE_BYTES, directory / "filler")
+            reduce_free_space(directory, AVAILABLE_BYTES)
         if not wait_until(lambda: "metadata disk full" in cluster.run_admin("status", check=False).stdout, 20):
             raise RuntimeError("`status` does not report a full disk")
         # Exceeds the interval at which the other nodes query their disks.

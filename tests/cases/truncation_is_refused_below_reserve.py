@@ -4,11 +4,10 @@ of 40 MiB to free space, as `: > log` and logrotate do. Control: the user remove
 Right outcome: the call succeeds, as in truncation_fails_on_full_disk.py, where only the disk of the chunks is full."""
 
 import os
-import shutil
 import time
 from pathlib import Path
 
-from common import IS_CONTROL, MIB, Cluster, Result, limit_disks, run_case, run_command, wait_until
+from common import IS_CONTROL, MIB, Cluster, Result, limit_disks, reduce_free_space, run_case, run_command, wait_until
 
 AVAILABLE_BYTES = 8 * MIB
 COMMANDS = ["rm log"] if IS_CONTROL else [": > log", "truncate --size 0 log"]
@@ -20,7 +19,7 @@ def check_truncation(work_directory: Path) -> Result:
     mount = cluster.get_mount("austin")
     (mount / "log").write_bytes(os.urandom(40 * MIB))
     for directory in (cluster.directory / "data").glob("austin-*"):
-        run_command("fallocate", "--length", shutil.disk_usage(directory).free - AVAILABLE_BYTES, directory / "filler")
+        reduce_free_space(directory, AVAILABLE_BYTES)
     if not wait_until(lambda: "metadata disk full" in cluster.run_admin("status", check=False).stdout, 20):
         raise RuntimeError("`status` does not report a full disk")
     # Exceeds the interval at which the other nodes query their disks.

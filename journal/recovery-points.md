@@ -32,7 +32,6 @@ implementation had to decide beyond it. All figures are from simulated clusters.
 ## Open points
 
 - A full site needs `snapshot release` even if a third site holds both versions. Evicting then would be safe against the loss of one site, but not of two.
-- `status` does not show the bytes that windows retain.
 - Eviction probes each retained chunk in every round of a full site, and holds all touched versions in memory.
 - `Displaced` rows are still written beside `Touched` rows. Deleting them needs a conversion of those of format 3, and a touch for the final ownership of a purged file.
 - The planted bugs of these rules have not been run, and `scripts/planted-bugs` does not pass `--recovery`.

@@ -32,6 +32,7 @@ Deleting scheduled snapshots at rounds of collection let a fast writer get `ENOS
 would let one burst of writes delete them all. So a sweep tells each node whether scheduled snapshots hold chunks, such a node defers a write
 instead of refusing it, and the collector deletes snapshots only for a disk that is full. Its marks tell which ones free anything, and
 also give `exclusive_bytes`. Scheduled snapshots expire by count and not by age, so an outage or a step of the clock does not delete them all.
+For the same reason a site does not publish the expiry of a manual one.
 
 ## Access
 
@@ -61,4 +62,3 @@ them too made `cp -a` lose hard links: the reply to a lookup has the node's id a
 - The audit for chunks without any replica covers only live files. A read of a snapshot fetches a lost chunk from another site.
 - If the origin has freed one version of a manual snapshot, the site stops fetching the others too.
 - Any user can use up the 255 manual snapshots, and `restore` over an existing target then fails.
-- `status` does not show the bytes that snapshots hold.

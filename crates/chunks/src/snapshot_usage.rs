@@ -1,4 +1,4 @@
-//! Measures the chunks that only snapshots refer to, while the collector marks them.
+//! Measures the chunks that only snapshots and recovery windows refer to, while the collector marks them.
 
 use std::collections::BTreeMap;
 
@@ -15,6 +15,9 @@ pub struct SnapshotSpan {
 }
 
 impl SnapshotSpan {
+    /// Stands for the recovery windows, as if they were one snapshot that is newer than all others.
+    pub const RECOVERY: Self = Self { newest: u64::MAX, oldest: u64::MAX, is_evictable: false };
+
     #[must_use]
     pub fn combine(self, other: Self) -> Self {
         Self {
@@ -30,8 +33,17 @@ impl SnapshotSpan {
 pub struct SnapshotUsage(BTreeMap<SnapshotSpan, u64>);
 
 impl SnapshotUsage {
-    pub fn get_total_bytes(&self) -> u64 {
-        self.0.values().sum()
+    /// The bytes that no recovery window refers to.
+    pub fn get_snapshot_bytes(&self) -> u64 {
+        self.0.values().sum::<u64>() - self.get_recovery_bytes()
+    }
+
+    pub fn get_recovery_bytes(&self) -> u64 {
+        self.0
+            .iter()
+            .filter(|(span, _)| span.newest == SnapshotSpan::RECOVERY.newest)
+            .map(|(_, byte_count)| byte_count)
+            .sum()
     }
 
     /// The bytes that no snapshot other than the one with `timestamp` refers to.

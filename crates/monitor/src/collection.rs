@@ -169,6 +169,8 @@ impl SiteAnswers {
             silent_sites: list_names(|position| &position.silent_sites),
             blocking_sites: list_names(|position| &position.blocking_sites),
             awaited_sites: list_names(|position| &position.awaited_sites),
+            snapshot_bytes: self.progress.position.as_ref().and_then(|each| Some(each.retained_bytes?.snapshot_bytes)),
+            recovery_bytes: self.progress.position.as_ref().and_then(|each| Some(each.retained_bytes?.recovery_bytes)),
             damaged_file_count: self.progress.position.as_ref().map(|position| position.damaged_file_count),
             is_audit_due: position.is_some_and(|position| position.audit_state == AuditState::Due),
             job_failure: self.progress.position.as_ref().and_then(|position| position.job_failure.clone()),

@@ -31,6 +31,8 @@ const SITE_GAUGES: &[Definition<SiteValue>] = &[
         |site| Some(site.potential_loss?.seconds)),
     ("potential_loss_bytes", "File data that no other site holds", |site| Some(site.potential_loss?.bytes? as f64)),
     ("tombstones", "Retained records of deleted files and directories", |site| Some(site.tombstone_count? as f64)),
+    ("snapshot_bytes", "File data that only snapshots keep", |site| Some(site.snapshot_bytes? as f64)),
+    ("recovery_bytes", "Replaced file data that recovery windows keep", |site| Some(site.recovery_bytes? as f64)),
     ("files", "Visible files", |site| Some(site.file_count? as f64)),
     ("directories", "Visible directories", |site| Some(site.directory_count? as f64)),
 ];

@@ -62,6 +62,9 @@ pub struct SiteReport {
     pub awaited_sites: Option<Vec<String>>,
     /// Set, with the cause, if all merges or all maintenance jobs have failed for some seconds.
     pub job_failure: Option<String>,
+    /// The file data that only snapshots keep, and that recovery windows keep.
+    pub snapshot_bytes: Option<u64>,
+    pub recovery_bytes: Option<u64>,
     /// The files with data of which the site has lost all replicas.
     pub damaged_file_count: Option<u64>,
     /// Whether that count can be too low.

@@ -40,6 +40,8 @@ pub fn create_sites(site_count: usize, node_count: usize) -> Vec<SiteReport> {
             silent_sites: Some(Vec::new()),
             blocking_sites: Some(Vec::new()),
             job_failure: None,
+            snapshot_bytes: None,
+            recovery_bytes: None,
             damaged_file_count: Some(0),
             is_audit_due: false,
             awaited_sites: Some(Vec::new()),

@@ -15,7 +15,7 @@ use std::time::Duration;
 use futures_util::future::join_all;
 use pandofs_chunks::{
     ChunkClient, ChunkError, Collector, LEASE_DELAY, Manifest, NodePoll, PeerLeases, ReferenceBatch, References,
-    SnapshotUsage, Subtree,
+    SnapshotSpan, SnapshotUsage, Subtree,
 };
 use pandofs_runtime::probe;
 use pandofs_store::{ShardEpoch, SiteSnapshot, SnapshotError, Store, StoreError, UnmergedOperations};
@@ -27,7 +27,7 @@ use self::peer_leases::update_peer_leases;
 use self::pinned::PinnedReferences;
 use self::scan::{RowScan, run_with_snapshots};
 use crate::application::NodeState;
-use crate::rows::{list_manifest_ranges, list_row_manifests};
+use crate::rows::{RowKey, list_manifest_ranges, list_row_manifests};
 
 /// A round is followed by a pause of this many times its scan.
 const PAUSE_FACTOR: u32 = 10;
@@ -71,7 +71,7 @@ impl ContentCollector {
             loop {
                 // Another leader can have collected meanwhile.
                 this.collected_state = None;
-                this.state.snapshot_space.clear_usage();
+                this.state.snapshot_space.clear_usage(&this.store);
                 let leadership_start = wait_for_leadership(&this.store).await;
                 loop {
                     runtime.sleep(interval.max(std::mem::take(&mut this.scan_time) * PAUSE_FACTOR)).await;
@@ -94,7 +94,7 @@ impl ContentCollector {
             store.attachments.record_lease_listing(peer, start.saturating_sub(LEASE_DELAY));
         }
         if !poll.has_chunks() {
-            self.state.snapshot_space.record_usage(SnapshotUsage::default(), timestamp);
+            self.state.snapshot_space.record_usage(store, SnapshotUsage::default(), timestamp);
         }
         if !poll.has_chunks() || poll.is_blocked_by_peer() {
             return Ok(());
@@ -166,7 +166,7 @@ impl ContentCollector {
             // What a full site can evict also depends on the positions of other sites.
             let has_deferred = has_deferred || poll.has_full_disk();
             if let Some(usage) = pinned.snapshot_usage {
-                state.snapshot_space.record_usage(usage, snapshots[0].get_timestamp());
+                state.snapshot_space.record_usage(store, usage, snapshots[0].get_timestamp());
             }
             Ok(has_deferred || references.has_log_references || poll.needs_space() != needs_space)
         };
@@ -243,7 +243,12 @@ impl References for SiteReferences<'_> {
                 manifests.retain(|manifest| *manifest != version.manifest);
                 batch.complete_manifests.push(version.manifest);
             }
-            batch.manifests.extend(manifests);
+            match RowKey::decode(&row.0) {
+                Some(RowKey::Touched { .. }) => {
+                    batch.snapshot_manifests.entry(SnapshotSpan::RECOVERY).or_default().extend(manifests)
+                }
+                _ => batch.manifests.extend(manifests),
+            }
             for attachment in unmerged.list_attachments(row) {
                 batch.manifests.push(Manifest::decode(attachment.descriptor)?);
                 self.has_log_references = true;

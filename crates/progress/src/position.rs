@@ -13,6 +13,15 @@ use crate::Retirements;
 
 pub(crate) const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(1);
 
+/// One replica of the file data that the tree no longer has, as of the last round of collection.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RetainedBytes {
+    /// What only snapshots keep.
+    pub snapshot_bytes: u64,
+    /// What the recovery windows keep, including those of retired sites.
+    pub recovery_bytes: u64,
+}
+
 /// Whether [`SitePosition::damaged_file_count`] can be too low.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub enum AuditState {
@@ -62,6 +71,8 @@ pub struct SitePosition {
     /// The files with data that the site has held, and of which it has lost all replicas.
     pub damaged_file_count: u64,
     pub audit_state: AuditState,
+    /// `None` before the first round of collection, and in a position that another site has heard.
+    pub retained_bytes: Option<RetainedBytes>,
     pub retirements: Retirements,
     /// The number of sites that this one knows, retired ones included.
     pub site_count: u16,

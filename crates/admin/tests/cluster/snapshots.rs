@@ -9,7 +9,7 @@ use futures_util::future::{join_all, select};
 use pandofs_admin::{AdminClient, recover_lost_files};
 use pandofs_chunks::ChunkError;
 use pandofs_client::{AccessMask, AttributeChanges, Client, Credentials, Error, FileKind, Inode, NamespaceError};
-use pandofs_progress::{retire_sites, wait_for_merges};
+use pandofs_progress::{get_site_position, retire_sites, wait_for_merges};
 use pandofs_protocol::{Call, Snapshot, SnapshotKind, find_snapshot};
 use pandofs_server::NodeOptions;
 use pandofs_transport::{ShardId, SiteId};
@@ -76,6 +76,12 @@ async fn remove_path(client: &Client, path: &str) {
 async fn change_mode(client: &Client, path: &str, mode: u16) {
     let changes = AttributeChanges { mode: Some(mode), ..AttributeChanges::default() };
     client.set_attributes(client.resolve_path(path.as_bytes()).await.unwrap(), changes).await.unwrap();
+}
+
+/// What only snapshots keep, and what only recovery windows do.
+async fn get_retained_mib(fixture: &Fixture, site: SiteId) -> [u64; 2] {
+    let position = get_site_position(&fixture.cluster.administrator, site, TIMEOUT).await.unwrap();
+    position.retained_bytes.map(|bytes| [bytes.snapshot_bytes >> 20, bytes.recovery_bytes >> 20]).unwrap()
 }
 
 fn create_scheduling_options() -> NodeOptions {
@@ -229,6 +235,7 @@ fn disk_use_returns_to_that_of_the_live_data_after_the_last_snapshot_is_deleted(
                 let statuses = fixture.create_admin(site).list_snapshot_statuses().await.unwrap();
                 let sizes = statuses.iter().map(|status| status.space.unwrap().exclusive_bytes >> 20);
                 assert_eq!(Vec::from_iter(sizes), exclusive_mib, "{site:?}");
+                assert_eq!(get_retained_mib(&fixture, site).await, [expected_mib - 1, 0], "{site:?}");
             }
         }
     });
@@ -368,7 +375,29 @@ fn only_root_sees_the_retained_state_of_a_retired_site() {
         remove_path(&munich, "f").await;
         fixture.sleep(COLLECTION_TIME).await;
         assert!(read_tree(&munich, "retired-austin").await.contains_key("f"));
+        assert_eq!(get_retained_mib(&fixture, MUNICH).await, [0, 1]);
         let user = AdminClient::new(&munich.with_credentials(Credentials::new(1000, 1000, Vec::new())));
         assert_eq!(user.list_snapshots().await.unwrap(), []);
+    });
+}
+
+#[test]
+fn a_wrong_clock_expires_only_the_copy_of_its_own_site() {
+    run_test(10, async |fixture| {
+        let (cluster, clients) = (&fixture.cluster, [AUSTIN, MUNICH].map(|site| fixture.create_admin(site)));
+        clients[0].create_snapshot("first", Some(SCHEDULE_PERIOD)).await.unwrap();
+        cluster.wait_for_replication().await;
+        for offset in [2 * SCHEDULE_PERIOD, Duration::ZERO] {
+            cluster
+                .layout
+                .list_nodes(MUNICH)
+                .for_each(|node| cluster.get_process(node).set_clock_offset(offset.as_nanos() as i64));
+            fixture.sleep(Duration::from_secs(5)).await;
+        }
+        cluster.wait_for_replication().await;
+        assert_eq!(
+            join_all(clients.iter().map(async |client| client.list_snapshots().await.unwrap().len())).await,
+            [1, 0]
+        );
     });
 }

@@ -201,3 +201,21 @@ impl Filesystem for SnapshotRouter {
         removexattr(node: INodeNo, name: &OsStr, reply: ReplyEmpty) [node] => reply.error(Errno::EROFS);
     }
 }
+
+#[cfg(test)]
+mod tests {
+    /// A method that the router lacks would silently get the default of `fuser`.
+    #[test]
+    fn the_router_has_each_method_of_the_adapter() {
+        let (_, adapter) = include_str!("../filesystem.rs").split_once("impl Filesystem for Adapter").unwrap();
+        let lines = adapter.lines().take_while(|&line| line != "}");
+        let names = Vec::from_iter(lines.filter_map(|line| Some(line.strip_prefix("    fn ")?.split_once('(')?.0)));
+        let is_routed = |name: &&str| {
+            [format!("\n    fn {name}("), format!("\n        {name}(")]
+                .iter()
+                .any(|start| include_str!("router.rs").contains(start))
+        };
+        assert!(names.contains(&"lookup"));
+        assert_eq!(names.iter().find(|name| !is_routed(name)), None);
+    }
+}

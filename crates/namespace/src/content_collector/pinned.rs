@@ -83,17 +83,18 @@ impl<'a, R> PinnedReferences<'a, R> {
         if write.kind == WriteKind::Delete {
             return;
         }
-        if self.pins.overlaps(lifetime.start, lifetime.end) {
+        if lifetime.end > self.pins.get_horizon() && !lifetime.is_empty() {
             let manifests = list_row_manifests(&key, value);
-            self.has_recent_versions |= !manifests.is_empty() && end > Some(self.pins.get_horizon());
+            self.has_recent_versions |= !manifests.is_empty() && end.is_some();
             return batch.manifests.extend(manifests);
         }
+        let recovery_span = self.pins.overlaps(lifetime.start, lifetime.end).then_some(SnapshotSpan::RECOVERY);
         let spans = self.snapshot_pins.range(lifetime).map(|(&pin, &is_evictable)| SnapshotSpan {
             newest: pin,
             oldest: pin,
             is_evictable,
         });
-        if let Some(span) = spans.reduce(SnapshotSpan::combine) {
+        if let Some(span) = spans.chain(recovery_span).reduce(SnapshotSpan::combine) {
             batch.snapshot_manifests.entry(span).or_default().extend(list_row_manifests(&key, value));
         }
     }

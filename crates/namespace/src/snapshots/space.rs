@@ -3,6 +3,7 @@
 use std::cell::RefCell;
 
 use pandofs_chunks::SnapshotUsage;
+use pandofs_progress::RetainedBytes;
 use pandofs_protocol::{Snapshot, SnapshotKind, SnapshotSpace};
 use pandofs_store::{SnapshotEvent, Store, StoreError};
 
@@ -11,7 +12,9 @@ use pandofs_store::{SnapshotEvent, Store, StoreError};
 pub(crate) struct SpaceMeasurement(RefCell<Option<(SnapshotUsage, u64)>>);
 
 impl SpaceMeasurement {
-    pub fn record_usage(&self, usage: SnapshotUsage, timestamp: u64) {
+    pub fn record_usage(&self, store: &Store, usage: SnapshotUsage, timestamp: u64) {
+        let (snapshot_bytes, recovery_bytes) = (usage.get_snapshot_bytes(), usage.get_recovery_bytes());
+        store.attachments.set_retained_bytes(Some(RetainedBytes { snapshot_bytes, recovery_bytes }));
         self.0.replace(Some((usage, timestamp)));
     }
 
@@ -20,7 +23,8 @@ impl SpaceMeasurement {
         self.0.borrow_mut().iter_mut().for_each(|(_, measured_at)| *measured_at = timestamp);
     }
 
-    pub fn clear_usage(&self) {
+    pub fn clear_usage(&self, store: &Store) {
+        store.attachments.set_retained_bytes(None);
         self.0.take();
     }
 
@@ -42,7 +46,7 @@ impl SpaceMeasurement {
         for Snapshot { definition, timestamp } in store.shards.list_snapshots() {
             if definition.kind == SnapshotKind::Scheduled && timestamp <= limit {
                 tracing::warn!("deleting the scheduled snapshot {}, because a disk is full", definition.name);
-                store.change_snapshots(|_| Ok::<_, StoreError>(Some(SnapshotEvent::Delete(definition)))).await??;
+                store.change_snapshots(|_| Ok::<_, StoreError>(Some(SnapshotEvent::Expire(definition)))).await??;
             }
         }
         Ok(())

@@ -10,7 +10,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures_util::future::try_join_all;
 use pandofs_data_sync::{VersionKey, VersionLedger};
-use pandofs_progress::wait_for_merges;
+use pandofs_progress::{RetainedBytes, wait_for_merges};
 use pandofs_storage::KeyRange;
 use pandofs_transport::{ShardId, SiteId};
 
@@ -83,6 +83,11 @@ async fn scan_log(
 impl Attachments {
     pub fn get_rewrite_window(&self) -> Duration {
         self.get_store().shards.options.rewrite_window
+    }
+
+    /// Call on the topology leader. The site reports `retained_bytes` in its position.
+    pub fn set_retained_bytes(&self, retained_bytes: Option<RetainedBytes>) {
+        self.get_store().replication.retained_bytes.set(retained_bytes);
     }
 
     /// The other sites that are not retired. This node must have a replica of the topology shard.

@@ -37,6 +37,8 @@ const JOB_TIMEOUT: Duration = Duration::from_secs(5);
 pub enum SnapshotEvent {
     Create(SnapshotDefinition),
     Delete(SnapshotDefinition),
+    /// Deletes only this site's copy, so that one wrong clock does not delete them all.
+    Expire(SnapshotDefinition),
 }
 
 impl SnapshotEvent {
@@ -54,8 +56,7 @@ impl SnapshotEvent {
 
     /// Whether other sites apply it too.
     pub(crate) fn is_published(&self) -> bool {
-        let (Self::Create(definition) | Self::Delete(definition)) = self;
-        definition.kind == SnapshotKind::Manual
+        matches!(self, Self::Create(definition) | Self::Delete(definition) if definition.kind == SnapshotKind::Manual)
     }
 
     pub(crate) fn get_created_kind(&self) -> Option<SnapshotKind> {
@@ -128,7 +129,10 @@ impl Shards {
         events.first()?;
         let mut timestamps =
             BTreeMap::from_iter(self.list_snapshots().iter().map(|each| (each.definition.id, each.timestamp)));
-        for event @ (SnapshotEvent::Create(definition) | SnapshotEvent::Delete(definition)) in events {
+        for event in events {
+            let (SnapshotEvent::Create(definition)
+            | SnapshotEvent::Delete(definition)
+            | SnapshotEvent::Expire(definition)) = event;
             let key = Bytes::from([SNAPSHOT_PREFIX, &definition.id.to_be_bytes()].concat());
             let mut retained = RetainedHistory::default();
             if matches!(event, SnapshotEvent::Create(_)) {

@@ -40,6 +40,8 @@ pub(crate) struct Replication {
     pub release_request: Cell<Option<SiteId>>,
     /// Likewise.
     pub snapshot_requests: RefCell<Vec<SnapshotRequest>>,
+    /// Set by the collector, on the topology leader.
+    pub retained_bytes: Cell<Option<pandofs_progress::RetainedBytes>>,
     pub audit_validity: RefCell<AuditValidity>,
     /// Indexed by shard.
     pub commit_times: Vec<RefCell<CommitTimes>>,
@@ -61,6 +63,7 @@ impl Replication {
             retire_request: Cell::new(None),
             release_request: Cell::new(None),
             snapshot_requests: RefCell::default(),
+            retained_bytes: Cell::new(None),
             round_trips,
             verification: Verification::default(),
         })

@@ -91,6 +91,7 @@ impl Replication {
         describe_points(own, &self.shards.load_recovery_points());
         (own.damaged_file_count, own.audit_state) =
             (self.shards.load_damage().subject_count, self.get_audit_state(&self.shards));
+        own.retained_bytes = self.retained_bytes.get();
         own.silence_times = self.gossip.borrow().list_silence_times(self.shards.router.runtime.get_monotonic_time());
         positions
     }

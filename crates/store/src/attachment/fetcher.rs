@@ -267,9 +267,13 @@ impl Fetcher {
         if self.fetch_unless_replaced(class, key, versions.iter(), fetch).await != Some(false) {
             return Attempt::Postponed;
         }
-        if !is_own_point || self.is_unobtainable(version).await {
+        let is_freed = match is_own_point {
+            true => self.data.is_attachment_missing(version.descriptor.clone(), self.origin).await,
+            false => None,
+        };
+        if is_freed.unwrap_or_else(|| !is_own_point || self.has_relay_passed(version)) {
             probe!("store.point_version_unobtainable");
-            let is_freed = is_own_point && self.is_missing_at_origin(version.descriptor.clone()).await;
+            let is_freed = is_freed == Some(true);
             class.queue.borrow_mut().record_unobtainable(VersionKey { position: version.timestamp, subject }, is_freed);
         }
         Attempt::Failed
@@ -277,9 +281,12 @@ impl Fetcher {
 
     /// Whether the origin has freed `version`, or does not answer and the sites that could relay it have skipped it.
     pub async fn is_unobtainable(&self, version: &NeededVersion) -> bool {
-        let has_relay_passed =
-            || self.leader.streams.directive.borrow().relay_complete.get(self.origin) >= version.timestamp;
-        self.data.is_attachment_missing(version.descriptor.clone(), self.origin).await.unwrap_or_else(has_relay_passed)
+        let is_freed = self.data.is_attachment_missing(version.descriptor.clone(), self.origin).await;
+        is_freed.unwrap_or_else(|| self.has_relay_passed(version))
+    }
+
+    fn has_relay_passed(&self, version: &NeededVersion) -> bool {
+        self.leader.streams.directive.borrow().relay_complete.get(self.origin) >= version.timestamp
     }
 
     async fn fetch_and_record(&self, class: &SizeClass, key: EntryKey, versions: &[NeededVersion]) -> bool {

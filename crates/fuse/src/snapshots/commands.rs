@@ -88,6 +88,9 @@ impl Context {
         let snapshots = match command {
             SnapshotCommand::List => client.list_snapshot_statuses().await?,
             SnapshotCommand::Diff { path, from, to } => {
+                if to.is_none() {
+                    self.client.commit_all().await?;
+                }
                 let (names, from) = (self.resolve_names(directory, path).await?, self.find_named_snapshot(from).await?);
                 let to = if let Some(name) = to { Some(self.find_named_snapshot(name).await?) } else { None };
                 let (old, new) = (

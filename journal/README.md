@@ -48,6 +48,9 @@ describe the code as it was when they were written. [The manual](../README.md#do
 ## Open files and the mount
 
 - [Open files in the client library](open-file-library.md)
+- [The open-file layer of a mount](open-file-layer.md)
+- [The calls that a mount makes on itself](control-descriptors.md)
+- [Wrong answers that a FUSE mount cannot prevent](kernel-limits.md)
 - [Stores that are lost before Linux 6.2](lost-stores.md)
 - [Cache coherence](cache-coherence.md)
 - [File locks, signals and untrusted clients](file-locks.md)

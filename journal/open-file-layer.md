@@ -1,8 +1,8 @@
 # The open-file layer of a mount (`crates/vfs`)
 
 The old layer guessed what the kernel was doing from timers and `/proc`, and could only be tested on a real mount. The new one knows
-the kernel through the trait `Kernel`, and its rules K1 to K15 are defined in `crates/vfs/src/lib.rs`. A mount uses it only with
-`PANDOFS_OPEN_FILES=delegations`, because of the [open points](#open-points).
+the kernel through the trait `Kernel`, and its rules K1 to K16 are defined in `crates/vfs/src/lib.rs`. Some wrong answers
+remain as [limits of the kernel](kernel-limits.md). All figures here are from a debug build on a busy machine with Linux 7.3.
 
 ## Decisions
 
@@ -16,25 +16,62 @@ the kernel through the trait `Kernel`, and its rules K1 to K15 are defined in `c
 **A wrong guess.** A truncation first counted as running only during its edit. The commit of a truncation by path then collected the
 stores of its own node, whose write-backs the kernel holds back, and `truncation_by_path_deadlocks_mount` hung. It now counts for the whole request.
 
+## Pages that a read-ahead keeps locked
+
+An invalidation goes around the pages of waiting fills, because it would wait at a locked page. That assumed that a request names each locked page.
+But the kernel locks a whole read-ahead of 2 MiB, and sends its requests one at a time. The prototype kept the default of 128 KiB, and never saw this.
+`cold_reader_gets_zeros_from_own_mount` hung, and `read_beside_overwrite_has_whole_pages` took 112 s instead of 27 s.
+
+| Option | Verdict |
+|---|---|
+| Limit the read-ahead to one request | `POSIX_FADV_SEQUENTIAL`, `MADV_HUGEPAGE` and an administrator can each exceed the limit. |
+| `FUSE_ASYNC_READ`, which sends all requests at once | K9 relies on a page that stays locked until its reader runs. |
+| Fail each long fill during an invalidation | The reader then fetches single pages, even beside an append that never blocks. |
+| **Fail the read-ahead once a call has waited for 10 ms** | Chosen. The kernel ignores that error, and asks again for the pages that it needs. |
+
+**A wrong guess.** At first only fills of at least 128 KiB counted, since only a full request should have a successor. The experiment `random_calls` then
+stalled for 12 s in 4 of 12 runs. The stacks showed the last request of a read-ahead beside a blocked invalidation. Probably a page beyond a
+shrunken size stays locked without any request. Now each fill of several pages counts, and so does the successor of a long one. No such stall occurred in 24 runs.
+
+## Reads beside a rewrite
+
+A `read` takes the size at its start, and its pages later. So beside another mount's rewrite, it returned the bytes of a longer version with the former
+length, at about every growth. The old layer waited for the end of each `read` in `/proc`. One reader ran for 3 s beside rewrites with three sets of sizes:
+
+| Variant | Reads that were no whole version |
+|---|---|
+| ext4 | 15% to 39%, nearly all of them empty |
+| No rule | 1.9% to 3.0% |
+| The fill waits until the kernel has the new size | 1.6% to 2.8%. A minimal FUSE server shows why: 7.3 ends the `read` at its first size, even if another thread has raised it since. |
+| **K16: the recall waits for the reads that have started** | 0 of 22,340 |
+
+K16 knows the start of a `read` from its request for the attributes, and assumes its end 5 ms after the last reply, or at the thread's next request. So it is
+no guarantee: with six readers on busy processors, 1 of 83,022 reads overlapped. It also does not cover a mount that has an `O_RDWR` handle of the file, where about 2% still do.
+That request can come from `lseek` under the inode lock, and must not take the delegation.
+
+## Mounts that only read a writable mapping
+
+The kernel reports no store, so only one mount at a time can have such pages. At first, each turn lasted for 2 ms. Now a turn doubles up to 64 ms
+while the file stays unchanged and the pages are needed again at once. It also continues, up to that limit, while long fills follow each other.
+
+| Load | Turns of 2 ms | Longer turns |
+|---|---|---|
+| 8 mounts copy 32 MiB from their mappings | 5.7 s | 1.0 s |
+| 8 mounts make random loads for 2 s | About 55 each | 11,000 to 66,000 each; one mount alone makes 2.3 million |
+| `mapping_starved_by_appends` | 144 s | 10 s |
+
+Sharing the pages and merging their bytes later was not tried, because SQLite's shared memory needs each store to be visible at once.
+
+## Slow cases
+
+`reader_sees_provisional_append` took 106 s. Its two mounts alternate for 7,500 lines, and each line costs two handovers and an `fsync`. No timeout is involved.
+
 ## Open points
 
-These are from single runs on a busy machine with Linux 7.3. Of 110 quick cases that pass on the old layer, 8 failed, and 3 of those
-asserted an old mechanism. Of 40 such extended cases, 9 failed. Six extended cases that are expected to fail passed.
-
-| Cases | State |
-|---|---|
-| `read_is_cut_at_other_size`, `seek_and_read_wait_for_each_other` | A read beside a rewrite with another size can have the bytes of one version and the length of another: 91 of 3,765 reads in the second case, none with zeros. Compare with ext4 before deciding between a fix and a replacement. |
-| `edit_racing_delete_is_lost` | The wait has moved from `close` to `write`, so the delete probably follows the save. The case must race the `write`. Not confirmed. |
-| `failed_truncation_cuts_later_save`, `failed_truncation_cuts_restored_file`, `unsavable_file_fails_other_users`, and the expected failures `failed_truncation_outlasts_partition` and `pending_truncation_blocks_retirement` | Their setup needs a write to unreachable data to succeed. It now gives `EIO`, so they need replacements. |
-| `random_edits_keep_unread_version`, `append_lets_editor_drop_remote_version`, `moved_editor_drops_remote_version`, `moved_writer_disturbs_lock_holder`, `viewer_lock_blends_longer_version` | `ESTALE` for an outdated handle: see [the library](open-file-library.md). |
-| `truncation_fails_on_full_disk` | The truncation gives `ENOSPC`. |
-| `reader_misses_mapped_stores` | The reader got the last commit after 5 s. |
-| `busy_appends_crawl_after_truncation` | One second had 960 appends against a limit of 1,053, beside a build on the same cores. Not repeated. |
-| `cold_reader_gets_zeros_from_own_mount`, `two_truncations_wait_for_each_other` | They hung before the fix above, and were not repeated. |
-| `failover_fences_mapping_under_flock` | It asserts that a claim is lost. A version that expects both mappings to work passes. |
-
-- `read_beside_overwrite_has_whole_pages` passes, but took 112 s where it needs about 25. A variant probably starves its reader or writer.
-- `idle_editor_freezes_readers` and `running_program_freezes_readers` still fail, because a node has one page cache.
-- The tests in `crates/vfs/tests` have not been run with single rules removed, so it is unknown which rules they check.
+- A cached write that extends a file makes the kernel ignore all sizes. If it waits for the page of another thread's fill while another mount
+  shortens the file, that `read` fails with `EIO` after 2 s, since its page would be padded with zeros. `random_calls` stalled like this once in about 300 s.
+  Answering from a snapshot of the former version would avoid the error.
+- The windows of K9 remain: a reader that is preempted between taking a page and reading the size can get zeros. That is the probable cause of 1 read with zeros among 16,035 in an early run.
+- A kernel that gives FUSE large folios could report the failure of a long fill, because that need not be a read-ahead then.
+- The tests in `crates/vfs/tests` have not been run with each single rule removed.
 - All requests go through the event loop. No FUSE thread uses `SharedFile` yet.
-- `status` does not name a holder that blocks others, although nodes serve `ListBlockingHolders`.

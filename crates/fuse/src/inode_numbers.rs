@@ -15,7 +15,7 @@ use nix::unistd::{SysconfVar, sysconf};
 use pandofs_client::Inode;
 use pandofs_runtime::HashMap;
 
-use crate::threads::read_lineage;
+use crate::threads::read_process_id;
 
 /// The time in which a tool is assumed to reach its first `readdir`.
 const STARTUP_TIME: Duration = Duration::from_millis(250);
@@ -172,7 +172,7 @@ impl InodeNumbers {
 /// The read waits for an `execve` only once that has ended the other threads, and so cannot while this one has a request.
 fn read_process_age(thread_id: u32) -> Option<Duration> {
     const START_TIME_INDEX: usize = 19;
-    let process_id = read_lineage(thread_id)?[0];
+    let process_id = read_process_id(thread_id)?;
     let status = std::fs::read(format!("/proc/{process_id}/stat")).ok()?;
     // The name of the program precedes the fields, and can contain any byte.
     let fields = str::from_utf8(status.rsplit(|&byte| byte == b')').next()?).ok()?;

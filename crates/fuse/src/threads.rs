@@ -1,11 +1,8 @@
 //! What `/proc` tells about the threads that call the mount.
 
-use std::rc::Rc;
 use std::time::Duration;
 
 use crate::credentials::{list_fields, read_process_file};
-
-const MAX_LINEAGE_LENGTH: usize = 256;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum ThreadState {
@@ -33,19 +30,4 @@ pub(crate) fn read_thread_state(thread_id: u32) -> ThreadState {
 /// `None` if the thread has exited, or is in another PID namespace.
 pub(crate) fn read_process_id(thread_id: u32) -> Option<u32> {
     list_fields(&read_process_file(&thread_id.to_string(), "status"), "Tgid:").next()?.parse().ok()
-}
-
-/// The process of `thread_id`, and its ancestors. `None` if it has exited, or is in another PID namespace.
-pub(crate) fn read_lineage(thread_id: u32) -> Option<Rc<[u32]>> {
-    let (mut lineage, mut next) = (Vec::new(), thread_id);
-    while lineage.len() < MAX_LINEAGE_LENGTH {
-        let status = read_process_file(&next.to_string(), "status");
-        let parse_field = |label| list_fields(&status, label).next()?.parse().ok();
-        lineage.push(parse_field("Tgid:")?);
-        next = parse_field("PPid:")?;
-        if next == 0 {
-            return Some(lineage.into());
-        }
-    }
-    None
 }

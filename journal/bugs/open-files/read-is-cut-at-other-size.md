@@ -9,5 +9,5 @@ Found by a model tester.
 - **Fix.** Reads and moves take turns on a fair lock. A read starts only when no invalidation for another version is running. The size is lowered after the running reads.
 - **Limits.** A commit that moves the file to a longer version does not wait, because a read can be waiting for it. That read can end at the former size.
 - **Cost.** The readers of the case made 20,870 reads. The old build ended its readers at their first wrong result, so there is no comparison.
-- **Superseded.** With delegations such a read can be cut again, as on ext4: see [the open-file layer](../../open-file-layer.md#reads-beside-a-rewrite).
+- **Superseded.** Delegations have another rule, which is no guarantee: see [the open-file layer](../../open-file-layer.md#reads-beside-a-rewrite).
 - **Test.** `tests/cases/read_beside_rewrite_has_current_versions.py`.

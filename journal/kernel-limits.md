@@ -1,0 +1,69 @@
+# Wrong answers that a FUSE mount cannot prevent
+
+## Problem
+
+Eight cases still fail with [delegations](open-file-layer.md). Each got a real attempt. This entry says what that did, and why no fix
+remains. The *probes* are those of [`experiments/kernel-limits`](../experiments/kernel-limits), a FUSE server without any code of the product.
+Timings are from a debug build on a busy machine.
+
+## `syncfs` skips open files
+
+Case: `syncfs_skips_open_files`. The mount commits all files when it gets the request, but this kernel sends none.
+
+| Attempt | Result |
+|---|---|
+| Ask for `FUSE_HAS_SYNCFS` | It is in the product. It needs protocol 7.47, and Linux 7.3 has 7.46. The probe gets no request. |
+| Keep a dirty page in a hidden file, and commit before answering its write-back | `syncfs` starts the write-back, but does not wait for it. It returned after 0.00 s beside a write-back of 1 s. |
+| Mount as `fuseblk`, on a loop device | **The probe gets the request on 7.3**, but not on the older kernels of `results.txt`. |
+| Commit each `write` before it returns, as with `O_DSYNC` | It works everywhere. A write of 4 KiB took 1.3 to 1.6 ms instead of 43 to 93 µs, and others would see each partial rewrite. |
+
+So `fuseblk` is a fix for root on a few recent kernels, until 7.47 replaces it. It was not taken. The mount would have the type
+`fuseblk.pandofs` and a loop device as its source, but only on those kernels, where fstab entries and scripts rely on `fuse.pandofs` and `pandofs:SITE`.
+The limit would remain for all other hosts.
+
+## Squashed root passes `access`, and can watch
+
+Cases: `squashed_root_cannot_watch_outside_pid_namespace` and `squashed_root_cannot_watch_searchable_directory`. The kernel decides these
+calls alone, and lets root pass. `squashed_root_passes_directory_access` passes, because the mount reads the caller's system call from `/proc`.
+
+| Attempt | Result |
+|---|---|
+| Refuse the request for the attributes | `stat`, `access`, `inotify_add_watch` and a path walk through the directory send the same `GETATTR`. Only `/proc` tells the first three apart, and nothing tells the last one. A refusal would also deny the permitted calls. |
+| Mount without `default_permissions` | `access` then sends a request, but `inotify_add_watch` sends none, and succeeds for every user. |
+
+## A writer or a program keeps its mount's readers on its version
+
+Cases: `idle_editor_freezes_readers` and `running_program_freezes_readers`. Handles that were opened through one kernel inode have one size and one page
+cache, and FUSE cannot move a handle to another inode. In the probe, the reader's and the editor's `fstat` send the same request, without a
+handle. After the reader has got the new version, the editor's mapping shows it without any request. So one of the two must get the wrong version.
+
+| Attempt | Result |
+|---|---|
+| Let a reader move all handles, unless one has last written without a lock | The case passes. The editor's save then fails with `ESTALE` in `old_writer_drops_stores_of_new_mapping`, `old_writer_reverts_locked_handle` and `moved_writer_keeps_its_version`, which pass without it. Its reads also change version in the middle of its work. |
+| Let a running program follow the new version | The case passes. The program dies of `SIGBUS`, in the probe and in `running_program_is_overwritten`. |
+| Give a program and a reader separate kernel inodes | The name has one inode at a time. In the probe, `/proc/PID/exe` shows the program as deleted once the name has another, so each `cat` of a running program would do that. |
+| Refuse the write with `ETXTBSY` | Not built. It cannot cover the write of another site. |
+
+The mount keeps the save and the program. A reader that opens the file again gets the new version.
+
+## A lease outlasts a stopped mount or a stopped clock
+
+Cases: `stopped_mount_keeps_old_attributes` and `suspended_mount_keeps_old_name`.
+
+The kernel takes only relative timeouts, and starts one when the calling thread runs again. In the probe, attributes with a timeout of 0.1 s were
+still used 0.7 s after the reply. A running mount [detects that](bugs/names-and-permissions/k17-late-reply-outlasts-lease.md), and a
+stopped one cannot. A mount whose clocks and packets have stopped cannot tell that from an instant in which nothing has changed.
+
+| Attempt | Result |
+|---|---|
+| Cache nothing, as with `--no-cache` | Both cases pass. A `stat` of a path with three names took 1.6 to 1.7 ms instead of 6 µs. |
+| Let a writer wait until every mount has confirmed a recall | Not built. One dead mount would block the writers of its site for good. |
+| Let a second process expire the attributes | Not built. It covers `SIGSTOP` of one process, but not of its group, or a frozen container. |
+
+So a fix exists only without a cache, and a host that is often paused can choose that.
+
+## `RWF_APPEND` from a process that the mount cannot trace
+
+Case: `untraceable_per_call_append_follows_unsaved_append`. The kernel does not pass the flag. In the probe, the request of such an append equals that of a
+`pwrite` at the kernel's size, which must not move. That size is right after another mount's commit, but not after its unsaved append. To correct it then, each
+buffered append would have to wait for all other mounts that have the file open, and two appends could still race.

@@ -37,7 +37,7 @@ pub struct LeaderTimeouts {
     pub queue_poll: Duration,
     /// A waiter loses its position if it has not repeated its call this long after the answer.
     pub queue_grace: Duration,
-    /// An idle holder is evicted if it stays silent for this long after a recall.
+    /// An idle holder is evicted if it stays silent for this long after a recall that it has not acknowledged.
     pub idle_eviction: Duration,
     /// A `stat` waits this long in one call for a holder to commit its mappings. It is then answered like a queued call.
     pub flush: Duration,

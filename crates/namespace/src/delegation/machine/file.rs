@@ -56,13 +56,19 @@ impl Holding {
         let recall =
             self.return_recall.unwrap_or_else(|| (self.send_recall(inode, kind, sessions, context), context.now));
         self.return_recall = Some(recall);
-        self.get_eviction_time(recall.1, sessions, context)
+        self.get_eviction_time(recall, sessions, context)
     }
 
-    fn get_eviction_time(&self, recalled_at: Duration, sessions: &Sessions, context: &Context) -> Duration {
+    /// An idle holder that has acknowledged the recall is running, and can need time to return the delegation.
+    fn get_eviction_time(
+        &self,
+        (sequence, recalled_at): (Sequence, Duration),
+        sessions: &Sessions,
+        context: &Context,
+    ) -> Duration {
         let heard_at = sessions.get_heard_time(self.row.holder);
         let lease_end = heard_at + if self.row.may_map { MAP_LEASE } else { WRITE_LEASE };
-        if self.is_idle() {
+        if self.is_idle() && !sessions.is_acknowledged(self.row.holder, sequence) {
             lease_end.min(heard_at.max(recalled_at) + context.timeouts.idle_eviction)
         } else {
             lease_end
@@ -242,11 +248,12 @@ impl FileState {
             holding.reader_recalls.insert(sequence, context.now);
             holding.downgrade_recall = request.needs_pages.then_some(sequence);
         }
-        let recalled_at = holding.reader_recalls.values().copied().next().unwrap_or(context.now);
+        let (&sequence, &recalled_at) =
+            holding.reader_recalls.first_key_value().expect("a recall was sent or is pending");
         let deadline = if self.is_changing_row {
             Duration::MAX
         } else {
-            holding.get_eviction_time(recalled_at, sessions, context)
+            holding.get_eviction_time((sequence, recalled_at), sessions, context)
         };
         self.readers.insert(request.arrival);
         if context.now < deadline {

@@ -26,6 +26,8 @@ struct Session {
     heard_at: Duration,
     /// The time of the first recall after `heard_at`.
     unanswered_since: Option<Duration>,
+    /// A poll has acknowledged the recalls up to this one.
+    received: Sequence,
     recalls: BTreeMap<Sequence, PendingRecall>,
     /// Each with the time at which it becomes a recall.
     delayed_refreshes: BTreeMap<(BufferId, Inode), Duration>,
@@ -126,6 +128,10 @@ impl Sessions {
         Some(pending.recall)
     }
 
+    pub fn is_acknowledged(&self, holder: HolderId, sequence: Sequence) -> bool {
+        self.sessions.get(&holder).is_some_and(|session| sequence <= session.received)
+    }
+
     /// Whether no poll has returned the recall, so that it also covers what happens now.
     pub fn is_undelivered(&self, holder: HolderId, sequence: Sequence) -> bool {
         let pending = self.sessions.get(&holder).and_then(|session| session.recalls.get(&sequence));
@@ -146,6 +152,7 @@ impl Sessions {
             self.send_recall((holder, buffer), inode, RecallKind::Refresh, context);
         }
         let session = self.get_or_open(holder, now);
+        session.received = session.received.max(received);
         let later = session.recalls.range_mut((Bound::Excluded(received), Bound::Unbounded));
         let recalls = Vec::from_iter(later.take(MAX_RECALLS_PER_POLL).map(|(_, pending)| {
             pending.is_delivered = true;

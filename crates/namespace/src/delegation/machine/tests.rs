@@ -106,6 +106,21 @@ fn only_a_later_acquisition_clears_an_idle_mark() {
 }
 
 #[test]
+fn an_idle_holder_that_acknowledges_its_recall_gets_a_whole_lease() {
+    for is_acknowledged in [false, true] {
+        let mut fixture = Fixture::new(false);
+        fixture.send_event(Event::RowApplied(FILE, Some(DelegationRow { idle_ticket: 5, ..create_row(false) })));
+        assert!(matches!(fixture.acquire_level(HolderId(2), 1, false), Decision::Wait(_)));
+        let received = fixture.take_recalls(HOLDER)[0].sequence;
+        if is_acknowledged {
+            fixture.send_event(Event::TakeRecalls { holder: HOLDER, received });
+        }
+        fixture.now += WRITE_LEASE - Duration::from_nanos(1);
+        assert_eq!(matches!(fixture.acquire_level(HolderId(2), 1, false), Decision::Wait(_)), is_acknowledged);
+    }
+}
+
+#[test]
 fn cancelled_and_expired_waiters_lose_their_positions() {
     let mut fixture = Fixture::new(false);
     let get_successor =

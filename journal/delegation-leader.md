@@ -37,15 +37,27 @@ commit takes its own time as mtime and ctime. Otherwise it keeps the times that 
   (`new_leader_misses_mapped_stores`), and made a timeout imply success. A reader now waits for the holder's eviction, as it did in 0.3.0.
 - The leader refused a lock waiter's ticket once that had got its lock. A client that had to give the lock back then waited forever. The simulator
   found it in 2 of its first 500 seeds.
+- An idle holder was evicted after 250 ms of silence even if it had acknowledged the recall. A waiting poll sends nothing, so a running mount that
+  needed longer for its return lost its stores. An acknowledged recall now gives the whole lease.
+- A `stat` beside a silent holder failed after 16 s, and a read only after 30 s. A failover restarts the holder's lease, so the simulator met that
+  error, and was at first told to accept it. Both calls now have the same timeout and the same error.
+- An unlock succeeded if an eviction had already taken the lock and discarded the edits, so only `close` reported the loss. One of 1,000 seeds found it.
+- The library marked an atomic replacement as a rewrite. Other sites then fetched the predecessors of busy files, and the lag of their data rose to 4 s.
+
+## Evidence
+
+- **One log.** With a debug build on 4 cores of a busy machine, one run of `scripts/bench-shared-log` gave 478 appends a second for 4 mounts, and 469 for 64.
+- **Planted bugs.** The simulator found 14 of 17 within 300 seeds. The patch omits the other three: a save that collects no stores, a grant of
+  `may_grant_locks` beside another holder's locks, and a new leader that assumes no mappings. The last one's run ended at the unlock bug above.
+- **An inverted append.** The history checker once reported, on the former layer, that an append preceded one that had ended before it started.
+  Eight runs under load and 2,256 appends of a stress test did not repeat it. A commit on a stale base would have lost a record instead. That leaves a
+  `close` that returned before its commit, which delegations exclude, and a step of the wall clock. The checker now records monotonic times.
+- **Reads beside an overwrite.** About 3 of 10,000 reads of the checker returned the bytes of a new version, cut to the size of the former one, because the
+  version changed between the kernel's GETATTR and its READ. The checker counts such a read as one of the former version.
 
 ## Open points
 
-- The old calls (`Commit`, `CommitGroup`, `Revive`, truncation marks, mapping claims, commit reservations) ignore delegations. They must be deleted when
-  the client moves to the new ones. `ClaimantSilent` and its retry loop in the client must stay, because a `stat` beside a silent holder uses them.
-- Such a `stat` fails after 16 s if a failover or a further message has restarted the holder's lease.
 - The simulated runs of open files have one site, so they cover neither branches nor revivals.
-- No figure exists yet for appends to one log from 64 mounts.
 - The reply to a commit waits only for the refreshes of the files on its coordinator's shard.
 - Nothing limits the watches or the unserved recalls of a holder that keeps polling.
-- `abandoned_edit_keeps_its_size`, `closed_flock_fences_unrelated_file` and `exited_writer_thread_blocks_other_users` need a write to be buffered
-  before its file's data has arrived. Delegations do not allow that, so these cases need replacements.
+- The truncation marks that formats 1 to 3 have left, under the site-local tag `18`, are neither read nor deleted.

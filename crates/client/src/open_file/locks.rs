@@ -175,7 +175,9 @@ impl File {
     /// Commits the edits, and then releases what `owner` holds in `range`. If they cannot be saved, the file is fenced.
     pub async fn unlock_range(&self, owner: LockOwner, range: LockRange) -> Result<(), Error> {
         if !self.find_lock_group().await?.get_held_locks().has_owner(owner) {
-            return Ok(());
+            // An eviction takes the locks, and their release must not report the discarded edits as saved.
+            let has_edits = self.is_writable() && self.buffer.lock_state().is_dirty();
+            return if has_edits { self.buffer.check_not_fenced() } else { Ok(()) };
         }
         self.start_unlock(move |_| vec![(owner, range)]).await?;
         self.buffer.prepare_restoration().await;

@@ -38,26 +38,52 @@ directory repeats the restriction in its own transaction.
 
 Writes no longer emit `RecordLiveLinks`. Its interpretation had to stay, because sites have stored entries under the names that it gave.
 
+## A subdirectory that leaves meanwhile
+
+One site makes `d` private and writes below `d/s`, while another moves `s` out of `d`. No record sees both calls. The same hole was behind a
+lost or undone move whose destination became private only after a site had merged the race. The check fits the existing steps, as a relocation from
+the former parent. The problem is to find the pair, in either order, at every site and before the merge commits.
+
+| Option | Result |
+|---|---|
+| Only the site of the private write checks, and publishes its restriction | Not built. The other sites would show the content until that arrives |
+| The topology shard knows which directories are private | Not built. It needs a backfill, and filters nothing under a umask of 027. It remains the way to make the search cheaper |
+| Each merge walks up from all unstable moves | Not built. In a catch-up, that is every move of 12 hours, in each merge |
+| Read the former parents from the placement stacks | Rejected. A site retracts its oldest unstable placement after four moves, which can be the one that another site still shows |
+| A row for each departure and each narrowing, until it is stable | Chosen. A departure walks up, and a change walks down. The mean subtree is as large as the mean depth |
+
+A subtree that is larger than the number of rows is not walked: the merge checks all rows instead.
+
+The search must also exclude the local calls that run during the merge. The first version took the shared lock of each visited directory. That made a
+rename of an ancestor wait for every merge of moves below it, which `move_does_not_wait_for_a_merge_of_moves_below_it` caught. The locks are now of
+their own kind, which only departures and narrowings take. Requesting them while the plan was applied cost each move a fifth round trip, so they
+travel with the excerpt.
+
+A restriction is a narrowing too. Its rows have the timestamps of its causes. With the time of its publication, a site that returns after 12 hours would have raced
+every deliberate move out of that directory.
+
+MEASUREMENTS
+
 ## Checks
 
 `exposure_histories.rs` computes who can read each content from paths and modes alone, after every call and merge of a random history.
-Its first oracle reported two seeds of about 35, in which one site had moved a directory into another that a second site published. Those
-follow from the documented limit, and the oracle was corrected. It then passed seeds 0 to 353. In seed 354, a file had been moved into a directory
-that a second site published, and out of it again, while a third wrote it. By reading, that is the same limit, so the oracle now remembers
-former ancestors. That seed could not be replayed, because a history depends on the code. Without restrictions, the default seeds fail.
+Without restrictions, the default seeds fail.
+
+Its first oracle was loosened twice after failing seeds, for content in a directory that another call opens. A second model reviewed that. The reason
+was right: a `chmod 755` on a local disk also publishes what was put there a moment before, and the only other rule would let no busy directory ever be opened.
+But the oracle excused too much. It accepted any opening of any directory that had ever been above the file, even if a barrier in between remained, and
+any move of an ancestor, which was the leak of the previous section. An opening now counts only if its own site gave the user access to the
+directory, a call had put the content there while that user was excluded, and each directory in between admits the user.
+
+SEEDS
 
 A wrong guess cost some time: the first tests showed no restriction at two of three sites. The test helper had waited 4 s for a merge, and
 a stream whose request a partition has dropped continues only after 10 s.
 
 ## Open points
 
-- **A subdirectory that leaves a directory while that becomes private** still takes the other site's writes along
-  (`moved_subdirectory_stays_private`). No record sees both calls: one changes `d`, and the other `d/s`. Files are covered, because a write
-  names its directory. The check itself fits the existing steps, as a relocation from the former parent. Finding it is the cost. When the move
-  arrives second, the merge must look for an unobserved change among the ancestors of the former parent. When it arrives first, the later
-  change must look for unstable moves below itself. By estimate a fifth of all moves have such a concurrent ancestor move at the firm's peak, and all do in a
-  catch-up. So the topology shard would have to know the private directories, to discard most of them in memory. That adds it to each such
-  `chmod`, and needs a backfill.
 - A site that merges a lost move late restricts it if the losing directory has become private in the meantime. That errs on the safe side.
+  So does a deliberate move out of a private directory that races a move or a narrowing of any directory above it.
 - A writer of a file with over eight links names only the first link's directory. If that is private, a racing `ln` restricts the file
   although another link is public.
+- Operations of formats 1 to 3 have no context, so a backlog from before the upgrade is checked only for lost and undone moves.

@@ -41,15 +41,15 @@ impl PlacementTimestamp {
 pub struct Creation {
     pub timestamp: Timestamp,
     pub class: AccessClass,
-    /// Set by [`Call::ChangeAccessClass`](crate::Call). If it has an owner, it replaces `class`. Otherwise it does so while
+    /// Set by [`Call::ChangeAccessClass`](crate::Call). If it [separates](Self::is_separated), it replaces `class`. Otherwise it does so while
     /// all other directories with that class and name have the same value, so it separates none of them.
     pub changed_class: Option<AccessClass>,
 }
 
 impl Creation {
     /// Whether `changed_class` applies whatever other directories have the name.
-    pub fn is_made_private(&self) -> bool {
-        self.changed_class.is_some_and(AccessClass::has_owner)
+    pub fn is_separated(&self) -> bool {
+        self.changed_class.is_some_and(|class| class.has_owner() || class.has_chosen_id())
     }
 }
 

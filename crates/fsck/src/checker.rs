@@ -138,7 +138,7 @@ impl SiteChecker {
                 decode::<LoggedMove>(value)?;
             }
             RowKey::VacatedName(_) => decode::<pandofs_crdt::VacatedName>(value).map(drop)?,
-            RowKey::UnpublishedRestriction(_) => {}
+            RowKey::UnpublishedRestriction(_) | RowKey::PathChange { .. } => {}
             RowKey::Unlinked(..) | RowKey::Truncated(_) => {
                 decode::<pandofs_namespace::rows::DiscardedVersion>(value).map(drop)?
             }

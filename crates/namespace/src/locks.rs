@@ -9,6 +9,8 @@
 //! | token | whether a directory has a keep token | it gains or loses a subdirectory | it can gain its first or lose its last |
 //! | creation | which directories `mkdir` has given one name in one parent | | `mkdir`, a change of access class, and merges that place one there |
 //! | path | an `Unlinked` row, which readers access under the group lock | | every change |
+//! | path change | the `PathChange` rows of a directory | merges that search there | a local move to another parent, or narrowing |
+//! | departure | which directories have left which parent | a local move to another parent | a merge that checks all departures |
 //! | move log | the `LoggedMove` and `LoggedMoveCount` rows | | merges that log a move |
 //!
 //! Clients cache rows under leases on the file, group and header locks, so no change of those rows may skip its lock.
@@ -31,10 +33,16 @@ pub(crate) const MOVE_LOG_LOCK: LockId = compose_lock(6, Inode::ROOT, 0);
 /// Held by the transaction that creates the `TokenSecret` row.
 pub(crate) const TOKEN_SECRET_LOCK: LockId = compose_lock(6, Inode::ROOT, 1);
 
+pub(crate) const DEPARTURE_LOCK: LockId = compose_lock(6, Inode::ROOT, 30);
+
 pub(crate) const DIRECTORY_LOCK_KIND: u8 = 2;
 
 pub(crate) fn get_directory_lock(inode: Inode) -> LockId {
     compose_lock(DIRECTORY_LOCK_KIND, inode, 0)
+}
+
+pub(crate) fn get_path_change_lock(inode: Inode) -> LockId {
+    compose_lock(30, inode, 0)
 }
 
 pub(crate) fn get_token_lock(inode: Inode) -> LockId {

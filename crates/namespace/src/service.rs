@@ -133,7 +133,7 @@ impl NamespaceService {
             _ if !body.call.is_mutation() => Box::pin(self.serve_query(shard, &user, &body.call)).await,
             (Some(request_id), cache) => {
                 self.store.shards.accept_receipts(shard, body.receipts.as_deref().unwrap_or_default())?;
-                self.prefer_reachable_links(shard, &user, &body.call).await;
+                self.prefer_reachable_links(shard, &user, &body.call).await?;
                 let response = self.serve_mutation(shard, &user, request_id, &body.call, cache.as_ref()).await;
                 if let Ok(Response::Reply(reply) | Response::Leased(Ok(reply), _)) = &response {
                     self.end_lock_waits(shard, body.holder, &body.call, reply);

@@ -11,6 +11,10 @@
   two directories, that `chown` must not unite them, because that would move files, so `tar` leaves a suffix. If it shows one, its single owner and
   mode either let the user read root's files, or lock the user out. The suffix was chosen in the end,
   because it locks nobody out (`chown_of_root_member_locks_out_user`).
+- **A `chgrp` of one member locked all users out too**, and so did a `chown` under a umask of 002. Both now separate the member. Giving its class an
+  owner would have been enough for that, but two users who each run `mkdir out; chgrp team out` would have got two directories. Comparing the changed
+  group with the original one would have regrouped stored records. So the class carries a mark that earlier formats lack, and that comparisons ignore
+  (`chgrp_of_some_members_locks_out_nobody`).
 - **A directory can have a suffix between its `mkdir` and its `chmod 2775`.** Until the `chmod` arrives, it cannot be told from a
   directory that is meant to stay apart. It has no test.
 - **A path walk can get `ENOENT` inside a member that another site renames.** The kernel holds that member between two lookups.

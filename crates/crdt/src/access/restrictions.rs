@@ -51,6 +51,11 @@ impl Restrictions {
         self.slots.is_empty()
     }
 
+    /// The causes of the restrictions that are in effect.
+    pub fn list_causes(&self) -> impl Iterator<Item = Timestamp> {
+        self.list_effective().map(|(_, cause)| cause)
+    }
+
     /// The widest scope that is in effect, and its newest cause.
     pub fn find_effective(&self) -> Option<(RestrictionScope, Timestamp)> {
         self.list_effective().max()

@@ -50,6 +50,12 @@ impl Barrier {
     }
 }
 
+/// Whether some user can search a directory with the ownership `before`, but not with `after`.
+pub fn is_narrowing(before: Ownership, after: Ownership) -> bool {
+    let is_implied = |after| Barrier::from_ownership(before).is_some_and(|before| before.implies_barrier(after));
+    Barrier::from_ownership(after).is_some_and(|after| !is_implied(after))
+}
+
 /// The distinct barriers of directories and their ancestors. Each directory is visited once.
 struct PathBarriers<'a> {
     parents: &'a HashMap<Inode, Inode>,

@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 use super::Parents;
 use crate::{DirectoryChange, DirectoryRecord, FileChange, FileRecord, Timestamp};
 
-/// It travels with each write, link and move, and is not stored. Operations of formats 1 to 3 have none.
+/// It travels with each write, link, move and narrowing, and is not stored. Operations of formats 1 to 3 have none.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct OperationContext {
     /// For each other site, the time through which its operations on the record had been merged.
@@ -57,7 +57,7 @@ impl OperationContext {
         self
     }
 
-    /// Whether the operation at `timestamp`, which has this context, follows the one at `other`, which was merged before it.
+    /// Whether the operation at `timestamp`, which has this context, follows the one at `other`, unless both are of one site.
     pub fn has_observed(&self, timestamp: Timestamp, other: Timestamp) -> bool {
         other.origin == timestamp.origin || other.time <= self.merged.get(other.origin)
     }

@@ -1,9 +1,10 @@
 //! Keeps a merge from letting more users read content than could where it was written.
 //!
 //! A race can leave an inode in another directory than the one in which some site has seen it, and written to it: a move loses
-//! or is undone, or a file is renamed, linked or revived concurrently with a write. That is a [`Relocation`].
+//! or is undone, a file is renamed, linked or revived concurrently with a write, or a directory is moved concurrently with a
+//! [`PathChange`] above it. That is a [`Relocation`].
 //!
-//! 1. A merge finds the relocations from each record and the [`OperationContext`]s of its operations.
+//! 1. A merge finds the relocations from each record and the [`OperationContext`]s of its operations, and from a [`DepartureGraph`].
 //! 2. [`compute_restrictions`] compares who can search the two directories and their ancestors, in the merged tree.
 //! 3. The merge applies the resulting [`Restrictions`](crate::Restrictions), and its site then sends them to all others.
 //!
@@ -11,8 +12,10 @@
 
 mod barriers;
 mod context;
+mod departures;
 mod relocation;
 
-pub use self::barriers::compute_restrictions;
+pub use self::barriers::{compute_restrictions, is_narrowing};
 pub use self::context::OperationContext;
+pub use self::departures::{DepartureGraph, PathChange};
 pub use self::relocation::{Parents, Relocation};

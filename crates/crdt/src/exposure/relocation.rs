@@ -29,11 +29,20 @@ impl Relocation {
         Self::new(inode, &context.parents, link.location.parent, &[timestamp, link.timestamp]).filter(|_| !is_observed)
     }
 
+    /// Keeps only the newest cause of each site, as [`Restrictions`](crate::Restrictions) do.
+    pub(super) fn add_cause(&mut self, cause: Timestamp) {
+        match self.causes.iter_mut().find(|each| each.origin == cause.origin) {
+            Some(known) => *known = cause.max(*known),
+            None => self.causes.push(cause),
+        }
+    }
+
     fn new(inode: Inode, sources: &[Inode], target: Inode, causes: &[Timestamp]) -> Option<Self> {
         let is_relocated = !sources.is_empty() && !sources.contains(&target);
         is_relocated.then(|| Self { inode, sources: sources.into(), target, causes: causes.into() })
     }
 
+    /// Its causes are those of `loser` and `winner`, in that order.
     fn from_placements(inode: Inode, loser: &Placement, winner: &Placement) -> Option<Self> {
         let causes = [loser, winner].map(|each| each.timestamp.get_operation_timestamp());
         Self::new(inode, &[loser.location.parent], winner.location.parent, &causes)
@@ -153,5 +162,12 @@ impl Topology {
         let Some(record) = self.is_popped(inode).then(|| self.get_record(inode)).flatten() else { return Vec::new() };
         let (remaining, popped) = record.placements.split_at(record.placements.len() - self.get_pop_count(inode));
         popped.iter().filter_map(|loser| Relocation::from_placements(inode, loser, remaining.last()?)).collect()
+    }
+
+    /// The relocation of the directory `inode` if a merge gives it the `effective` placement, which is popped now.
+    pub(crate) fn find_reactivation(&self, inode: Inode, effective: &Placement) -> Option<Relocation> {
+        let record = self.is_popped(inode).then(|| self.get_record(inode))??;
+        let (remaining, popped) = record.placements.split_at(record.placements.len() - self.get_pop_count(inode));
+        Relocation::from_placements(inode, remaining.last()?, effective).filter(|_| popped.contains(effective))
     }
 }

@@ -60,7 +60,9 @@ impl<V: View> Draft<'_, '_, V> {
         for (member, mut placement) in placements {
             let retracted = placement.timestamp.pin.map(|_| placement.timestamp);
             placement.timestamp.pin = Some((0, self.get_next_timestamp()));
-            placement.creation = placement.creation.map(|each| Creation { changed_class: Some(class), ..each });
+            placement.creation = placement
+                .creation
+                .map(|each| Creation { changed_class: Some(class.follow_class(each.changed_class)), ..each });
             let change = DirectoryChange { placement: Some(placement), retracted, ..DirectoryChange::default() };
             self.emit_operation(member, NO_PARENTS, Change::Directory(change))?;
         }

@@ -106,7 +106,7 @@ pub struct MergeEffects {
     pub unions: Vec<UnionChange>,
     /// The moves that the merge discards, and possibly earlier ones of the directories that it changes.
     pub discarded_moves: Vec<DiscardedMove>,
-    /// Those by the placements that the merge pops.
+    /// Those by the placements that the merge pops or reactivates.
     pub relocations: Vec<Relocation>,
     /// The parent of each directory that the dependent records reach. Any other changed record is at its newest placement.
     pub parents: Vec<(Inode, Inode)>,
@@ -204,6 +204,7 @@ impl MergeBatch {
         topology: &mut Topology,
         visit_limit: usize,
     ) -> Option<&TopologyChanges> {
+        let mut placements = Vec::new();
         for evaluation_count in 1.. {
             let indexes = Vec::from_iter((0..self.updates.len()).filter(|&index| self.is_dependent(index)));
             let updates = indexes.into_iter().map(|index| &self.updates[index]);
@@ -212,6 +213,8 @@ impl MergeBatch {
                 self.discarded_moves = topology.list_batch_discarded_moves(&records, &changes);
                 let written = changes.written.iter().copied();
                 self.parents = written.clone().filter_map(|inode| Some((inode, topology.get_parent(inode)?))).collect();
+                placements =
+                    written.clone().filter_map(|inode| Some((inode, topology.get_placement(inode)?))).collect();
                 self.relocations = written.flat_map(|inode| topology.list_pop_relocations(inode)).collect();
                 let has_grown = self.mark_reached_records(topology, &changes);
                 self.dependent_changes = changes;
@@ -226,6 +229,7 @@ impl MergeBatch {
             }
         }
         self.relocations.retain(|each| !topology.list_pop_relocations(each.inode).contains(each));
+        self.relocations.extend(placements.iter().filter_map(|(inode, each)| topology.find_reactivation(*inode, each)));
         Some(&self.dependent_changes)
     }
 

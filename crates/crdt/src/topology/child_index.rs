@@ -1,4 +1,4 @@
-//! The visible subdirectories of one directory that can be members of a union, by a hash of their name.
+//! The visible subdirectories of one directory. Those that can be members of a union are ordered by a hash of their name.
 
 use std::collections::BTreeSet;
 use std::ops::RangeInclusive;
@@ -14,9 +14,10 @@ const MAX_SLICE_LENGTH: usize = 16;
 pub(super) struct PlacementKey(u32);
 
 impl PlacementKey {
-    /// The placement has no creation, and is not indexed.
+    /// The placement has no creation.
     pub const NONE: Self = Self(0);
     pub const JOIN: Self = Self(1);
+    pub const ALL: RangeInclusive<Self> = Self::NONE..=Self(u32::MAX);
     pub const NAMES: RangeInclusive<Self> = Self(2)..=Self(u32::MAX);
 
     pub fn new(placement: &Placement) -> Self {

@@ -320,12 +320,17 @@ impl Topology {
 
     /// The other visible directories in the union of the parent of `inode` that have its [`PlacementKey`].
     fn list_siblings(&self, inode: Inode) -> impl Iterator<Item = Inode> {
-        let edge = self.nodes.get(inode).and_then(|node| Some((node.get_parent()?, node.key)));
+        let node = self.nodes.get(inode).filter(|node| node.key != PlacementKey::NONE);
+        let edge = node.and_then(|node| Some((node.get_parent()?, node.key)));
         let siblings = edge.into_iter().flat_map(move |(parent, key)| {
             let members = SmallVec::<[Inode; 2]>::from(self.get_members(&parent));
             members.into_iter().flat_map(move |member| self.nodes.list_children(member, key..=key))
         });
         siblings.filter(move |&other| other != inode)
+    }
+
+    pub fn list_visible_children(&self, inode: Inode) -> impl Iterator<Item = Inode> {
+        self.nodes.list_children(inode, PlacementKey::ALL)
     }
 
     pub fn has_visible_child(&self, inode: Inode) -> bool {

@@ -207,7 +207,6 @@ impl NodeMap {
     /// Adds or removes a visible `child`, which `parent` counts or is about to count.
     pub fn index_child(&mut self, parent: Inode, key: PlacementKey, child: Inode, is_present: bool) {
         match parent {
-            _ if key == PlacementKey::NONE => {}
             Inode::ROOT => self.root_children.update((key, child), is_present),
             _ => self.get_or_insert(parent).children.update((key, child), is_present),
         }

@@ -139,10 +139,10 @@ impl<'a> Regrouping<'a> {
         let creations = Vec::from_iter(named.filter_map(|(inode, each)| Some((*inode, each.creation?))));
         let get_class = |creation: &Creation| {
             let mut peers =
-                creations.iter().filter(|(_, other)| other.class == creation.class && !other.is_made_private());
+                creations.iter().filter(|(_, other)| other.class == creation.class && !other.is_separated());
             let is_changed =
-                creation.is_made_private() || peers.all(|(_, other)| other.changed_class == creation.changed_class);
-            creation.changed_class.filter(|_| is_changed).unwrap_or(creation.class)
+                creation.is_separated() || peers.all(|(_, other)| other.changed_class == creation.changed_class);
+            creation.changed_class.filter(|_| is_changed).unwrap_or(creation.class).remove_mark()
         };
         let members = creations.iter().filter(|(_, each)| get_class(each) == get_class(&creations[0].1));
         probe!("crdt.changed_classes_united" if members.clone().any(|(_, each)| each.class != creations[0].1.class));

@@ -88,15 +88,15 @@ fn get_union_key(
                 other
                     .creation
                     .is_some_and(|each| each.class == creation.class && each.changed_class != creation.changed_class)
-                    && !other.creation.is_some_and(|each| each.is_made_private())
+                    && !other.creation.is_some_and(|each| each.is_separated())
                     && other.location.name == location.name
                     && get_depth(&other.location) == get_depth(location)
                     && get_parent_key(&other.location) == key
             };
-            let changed_class = creation.changed_class.filter(|_| {
-                creation.is_made_private() || !visible.iter().any(|other| is_dissenting(&placements[other]))
-            });
-            key.1.push((location.name.clone(), changed_class.unwrap_or(creation.class)));
+            let changed_class = creation
+                .changed_class
+                .filter(|_| creation.is_separated() || !visible.iter().any(|other| is_dissenting(&placements[other])));
+            key.1.push((location.name.clone(), changed_class.unwrap_or(creation.class).remove_mark()));
             key
         }
         _ => (inode, Vec::new()),

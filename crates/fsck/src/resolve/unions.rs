@@ -26,10 +26,10 @@ pub fn group_directories(placements: &HashMap<Inode, &Placement>, mut visit: imp
             }
             index += 1;
         }
-        // By name and class at creation: the changed class, if all such directories that are not private have the same one.
+        // By name and class at creation: the changed class, if all such directories that are not separated have the same one.
         let mut changed_classes = BTreeMap::new();
         for Placement { location, creation, .. } in named.iter().map(|inode| placements[inode]) {
-            let Some(Creation { class, changed_class, .. }) = creation.filter(|each| !each.is_made_private()) else {
+            let Some(Creation { class, changed_class, .. }) = creation.filter(|each| !each.is_separated()) else {
                 continue;
             };
             changed_classes
@@ -40,9 +40,8 @@ pub fn group_directories(placements: &HashMap<Inode, &Placement>, mut visit: imp
         let get_key = |inode: &Inode| -> Result<_, Inode> {
             let Placement { location: Location { name, .. }, creation, .. } = placements[inode];
             let creation @ Creation { class, changed_class, .. } = creation.ok_or(*inode)?;
-            let changed_class =
-                if creation.is_made_private() { changed_class } else { changed_classes[&(name, class)] };
-            Ok((name, changed_class.unwrap_or(class)))
+            let changed_class = if creation.is_separated() { changed_class } else { changed_classes[&(name, class)] };
+            Ok((name, changed_class.unwrap_or(class).remove_mark()))
         };
         named.sort_by_cached_key(get_key);
         pending.extend(named.chunk_by(|left, right| get_key(left) == get_key(right)).map(<[Inode]>::to_vec));

@@ -43,6 +43,8 @@ pub(crate) struct DirectoryIndex {
     grace_starts: HashMap<Inode, u64>,
     /// Those of `grace_starts` that are not referred to.
     purge_queue: Queue,
+    /// Each parent in the placements of those of `grace_starts`, and that directory.
+    deleted_children: BTreeSet<(Inode, Inode)>,
     /// The directories with several placements, by the time of the newest.
     prune_queue: Queue,
     /// The greatest `changed_at` of any record.
@@ -70,6 +72,12 @@ impl DirectoryIndex {
             if after.is_some() { self.last_change } else { self.grace_starts.get(&inode).copied().unwrap_or(0) };
         dropped.into_iter().for_each(|parent| self.drop_reference(parent, dropped_at));
         let is_deleted = after.is_some_and(RecordSummary::is_deleted);
+        if before.is_some_and(RecordSummary::is_deleted) {
+            old_placements.iter().for_each(|&(_, parent)| _ = self.deleted_children.remove(&(parent, inode)));
+        }
+        if is_deleted {
+            self.deleted_children.extend(placements.iter().map(|&(_, parent)| (parent, inode)));
+        }
         let previous_start = if is_deleted {
             self.grace_starts.insert(inode, self.last_change)
         } else {
@@ -89,6 +97,11 @@ impl DirectoryIndex {
     /// The number of changes since the last call that each leave a record to purge or to prune.
     pub fn take_new_garbage_count(&mut self) -> usize {
         mem::take(&mut self.new_garbage_count)
+    }
+
+    /// The directories without a token or a file that have a placement in `parent`.
+    pub fn list_deleted_children(&self, parent: Inode) -> impl Iterator<Item = Inode> {
+        self.deleted_children.range((parent, Inode(0))..=(parent, Inode(u64::MAX))).map(|&(_, inode)| inode)
     }
 
     /// The directories that nothing refers to, and whose grace period started up to `through`.

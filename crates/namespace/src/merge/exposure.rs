@@ -3,7 +3,7 @@
 //! | Step | Shards | Work |
 //! |---|---|---|
 //! | 0 | all | find the relocations of their records |
-//! | 1 | topology | lists the ancestors of their directories in the merged tree |
+//! | 1 | topology | adds those of [departures](super::departures), and lists the ancestors of their directories in the merged tree |
 //! | 2 | homes of those | report their merged ownership |
 //! | 3 | topology | computes the restrictions |
 //! | 4 | those of restricted inodes | apply them, and mark them for [publication](crate::mutation) |
@@ -12,20 +12,22 @@ use std::collections::BTreeMap;
 use std::mem;
 
 use pandofs_crdt::{
-    AccessRegister, Change, FileChange, FileRecord, Inode, Link, Operation, OperationContext, Ownership, Relocation,
-    Restrictions, Timestamp, compute_restrictions,
+    AccessRegister, Change, FileChange, FileRecord, Inode, Link, Operation, OperationContext, Ownership, PathChange,
+    Relocation, Restrictions, Timestamp, compute_restrictions,
 };
 use pandofs_protocol::is_directory_inode;
 use pandofs_runtime::{HashMap, HashSet, probe};
 use pandofs_storage::ScanLimit;
 use pandofs_store::{JobAborted, JobStep, LockMode, Write, WriteBatch};
-use pandofs_transport::{ShardId, SiteId};
+use pandofs_transport::ShardId;
 
+use super::departures::find_relocations;
 use super::inherited_access::merge_inherited_access;
 use super::message::{Outbox, decode_messages};
 use super::topology::Draft;
 use crate::application::NodeState;
 use crate::locks::get_header_lock;
+use crate::path_changes::write_path_change;
 use crate::rows::{Header, HeaderDelta, RowKey, decode_stored, ranges};
 use crate::writes::{write_directory_access_race, write_header};
 
@@ -90,7 +92,7 @@ async fn read_unobserved_links(
     timestamp: Timestamp,
     context: &OperationContext,
 ) -> Result<Vec<Link>, JobAborted> {
-    let other_sites = (0..state.site_names.len() as u16).map(SiteId).filter(|&site| site != timestamp.origin);
+    let other_sites = state.list_sites().filter(|&site| site != timestamp.origin);
     let start_time = other_sites.map(|site| context.merged.get(site)).min().unwrap_or(0);
     let (range, mut links) = (ranges::get_link_index_range(inode, start_time), Vec::new());
     for (key, value) in step.get_table().scan(&range, ScanLimit::UNLIMITED) {
@@ -116,11 +118,14 @@ pub(super) struct ExposureCheck {
 impl ExposureCheck {
     /// Step 1.
     pub async fn start(state: &NodeState, step: &mut JobStep, draft: &mut Draft) -> Result<Self, JobAborted> {
-        let mut check = Self { relocations: draft.take_relocations(), ..Self::default() };
+        let mut check = Self { relocations: draft.list_relocations().cloned().collect(), ..Self::default() };
+        let mut narrowings = Vec::new();
         for (_, message) in decode_messages(mem::take(&mut step.messages)) {
             check.relocations.extend(message.relocations);
             check.ownerships.extend(message.ownerships);
+            narrowings.extend(message.narrowings);
         }
+        check.relocations.extend(find_relocations(state, step, draft, narrowings).await?);
         if check.relocations.is_empty() {
             return Ok(check);
         }
@@ -160,6 +165,11 @@ impl ExposureCheck {
         let mut outbox = Outbox::new(state, ShardId::TOPOLOGY);
         for (inode, restrictions) in step.run_computation(compute).await? {
             step.yield_if_due().await?;
+            // A restriction narrows a directory at each site that has merged all its causes.
+            for timestamp in restrictions.list_causes().filter(|_| is_directory_inode(inode)) {
+                let narrowing = PathChange { directory: inode, former_parent: None, timestamp, context: None };
+                write_path_change(&narrowing, &mut |write| step.write(write));
+            }
             let is_split = split_members.contains(&inode) || state.is_split(ShardId::TOPOLOGY, inode);
             for shard in state.shards.list_partition_shards(inode, is_split) {
                 outbox.get_message(shard).restrictions.push((inode, restrictions.clone()));

@@ -7,8 +7,8 @@ use std::mem;
 
 use bytes::Bytes;
 use pandofs_crdt::{
-    AccessRegister, Change, ClaimChange, DiscardedMove, FileChange, FileRecord, Inode, Operation, PinTarget,
-    diff_claims,
+    AccessRegister, Change, ClaimChange, DiscardedMove, FileChange, FileRecord, Inode, Operation, PathChange,
+    PinTarget, diff_claims,
 };
 use pandofs_runtime::hash::mix_bits;
 use pandofs_storage::KeyRange;
@@ -45,6 +45,7 @@ pub(super) async fn apply_plans(
     step.lock_all(locks.map(|&lock| (lock, LockMode::Exclusive))).await?;
     let key_counts: Vec<_> = plans.iter().map(|plan| plan.keys.len()).collect();
     let keys = plans.iter_mut().flat_map(|plan| mem::take(&mut plan.keys)).collect();
+    let narrowings = Vec::from_iter(plans.iter_mut().flat_map(|plan| mem::take(&mut plan.narrowings)));
     let mut values = step.read_rows(keys).await?.into_iter();
     let (timestamp, horizon) = (step.generate_timestamp(), state.get_stable_timestamps(shard).horizon);
     let parts = plans.into_iter().zip(key_counts).map(|(Plan { operations, headers, contexts, .. }, key_count)| {
@@ -55,6 +56,9 @@ pub(super) async fn apply_plans(
     });
     let (mut outbox, mut discarded_moves) = (Outbox::new(state, shard), Vec::new());
     let (mut writes, mut inherited_access) = (WriteBatch::default(), Vec::new());
+    if !narrowings.is_empty() {
+        outbox.get_message(ShardId::TOPOLOGY).narrowings = narrowings;
+    }
     let mut has_relocations = false;
     for (deferred, mut output, messages) in step.run_computations(parts).await? {
         for operations in group_by_record(&deferred) {
@@ -100,17 +104,19 @@ pub(super) struct Plan {
     keys: Vec<Bytes>,
     headers: HeaderDeltas,
     contexts: OperationContexts,
+    narrowings: Vec<PathChange>,
 }
 
 impl Plan {
     fn new(items: &[RemoteOperations]) -> Result<Self, JobAborted> {
-        let DecodedCut { mut operations, headers, contexts } = DecodedCut::new(items)?;
+        let cut = DecodedCut::new(items)?;
+        let (narrowings, DecodedCut { mut operations, headers, contexts }) = (cut.list_narrowings(), cut);
         operations.retain(|operation| matches!(operation.change, Change::File(_)));
         operations.sort_by_cached_key(|operation| operation.inode);
         let locks = group_by_record(&operations).map(|operations| get_file_lock(operations[0].inode)).collect();
         let existing = group_by_record(&operations).filter(|operations| needs_read(operations));
         let keys = existing.map(|operations| RowKey::File(operations[0].inode).encode()).collect();
-        Ok(Self { operations, locks, keys, headers, contexts })
+        Ok(Self { operations, locks, keys, headers, contexts, narrowings })
     }
 }
 

@@ -5,7 +5,7 @@ use std::mem;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use pandofs_crdt::{ClaimChange, Inode, Operation, Ownership, Relocation, Restrictions, Union};
+use pandofs_crdt::{Change, ClaimChange, Inode, Operation, Ownership, PathChange, Relocation, Restrictions, Union};
 use pandofs_protocol::{NameHash, ShardMap};
 use pandofs_runtime::codec::encode_into;
 use pandofs_runtime::{HashMap, HashSet};
@@ -33,6 +33,7 @@ pub(super) struct Message {
     pub purged: Vec<Inode>,
     /// This and the remaining fields belong to the steps of [`super::exposure`].
     pub relocations: Vec<Relocation>,
+    pub narrowings: Vec<PathChange>,
     pub ownership_requests: Vec<Inode>,
     pub ownerships: Vec<(Inode, Ownership)>,
     pub restrictions: Vec<(Inode, Restrictions)>,
@@ -77,6 +78,14 @@ impl DecodedCut {
             operations.push(operation);
         }
         Ok(Self { operations, headers, contexts })
+    }
+
+    /// For a data shard. Operations of formats 1 to 3 have no context, and count as none.
+    pub fn list_narrowings(&self) -> Vec<PathChange> {
+        let find_change = |operation: &Operation| {
+            PathChange::from_operation(operation, self.contexts.get(&(operation.inode, operation.stamp.timestamp))?)
+        };
+        self.operations.iter().filter(|each| !matches!(each.change, Change::File(_))).filter_map(find_change).collect()
     }
 }
 

@@ -8,7 +8,8 @@
 //! | 3 | apply any corrections and unions; split a member whose union is split | |
 //! | 4 | take their partitions of such a member | records the split |
 //!
-//! A race that leaves an inode in another directory adds the work of [`exposure`] to these steps.
+//! A race that leaves an inode in another directory adds the work of [`exposure`] to these steps. Step 1 also looks for
+//! such races between different directories: see [`departures`].
 //!
 //! Step 1 keeps each header that it read locked, so no local call can invalidate a report, or delete a directory that
 //! is getting a file. The topology shard locks only the directories that it changes, and those on which its result depends.
@@ -16,6 +17,7 @@
 //! The event loop takes the locks and reads the rows that a step can foresee. Everything else is a computation, which runs
 //! on another thread for a large cut. A record or name group that needs further rows is left to the event loop.
 
+mod departures;
 mod entries;
 mod entry_source;
 mod evaluation;

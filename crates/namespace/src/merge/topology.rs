@@ -8,7 +8,7 @@ use std::mem;
 
 use pandofs_crdt::{
     Change, ClaimChange, DirectoryChange, DirectoryRecord, DirectoryState, Inode, MergeEffects, Operation,
-    PREFETCH_COUNT, RecordUpdate, Relocation, Topology, UnionChange,
+    PREFETCH_COUNT, PathChange, RecordUpdate, Relocation, Topology, UnionChange,
 };
 use pandofs_runtime::codec::encode;
 use pandofs_runtime::{HashMap, HashSet, probe};
@@ -71,11 +71,24 @@ pub(super) struct Draft {
     /// Sorted by inode.
     updates: Vec<RecordUpdate>,
     effects: MergeEffects,
+    pub races: Races,
+}
+
+/// What step 1 needs of the operations to check them for [exposure](super::exposure).
+#[derive(Default)]
+pub(super) struct Races {
+    pub lost_moves: Vec<Relocation>,
+    /// The departures, and the placements that have made another lose or have lost.
+    pub path_changes: Vec<PathChange>,
 }
 
 impl Draft {
-    pub fn take_relocations(&mut self) -> Vec<Relocation> {
-        mem::take(&mut self.effects.relocations)
+    pub fn get_cycle_relocations(&self) -> &[Relocation] {
+        &self.effects.relocations
+    }
+
+    pub fn list_relocations(&self) -> impl Iterator<Item = &Relocation> {
+        self.races.lost_moves.iter().chain(&self.effects.relocations)
     }
 
     /// The parent of `inode` once the draft is applied to the committed `topology`.
@@ -139,17 +152,16 @@ pub(super) async fn apply_operations(state: &NodeState, step: &mut JobStep, plan
     let mut outbox = Outbox::with_headers(state, ShardId::TOPOLOGY, headers);
     let records = EncodedRecords::load(state, step, &inodes).await?;
     let apply = move || {
-        let mut relocations = Vec::new();
-        let updates = apply_changes(&records, &operations, &contexts, &mut relocations, &mut outbox);
-        (Evaluation::new(updates), relocations, outbox)
+        let mut races = Races::default();
+        let updates = apply_changes(&records, &operations, &contexts, &mut races, &mut outbox);
+        (Evaluation::new(updates), races, outbox)
     };
-    let (evaluation, relocations, mut outbox) = step.run_computation(apply).await?;
+    let (evaluation, races, mut outbox) = step.run_computation(apply).await?;
     let batch = evaluation.run(state, step).await?;
     let route = move || {
-        let (updates, mut effects) = batch.collect_effects();
-        effects.relocations.extend(relocations);
+        let (updates, effects) = batch.collect_effects();
         replace_changes(&MergeEffects::default(), &effects, &mut outbox);
-        (Draft { updates, effects }, outbox.encode_messages())
+        (Draft { updates, effects, races }, outbox.encode_messages())
     };
     let (draft, messages) = step.run_computation(route).await?;
     step.send_all(messages);
@@ -162,7 +174,7 @@ fn apply_changes(
     records: &EncodedRecords,
     operations: &[Operation],
     contexts: &OperationContexts,
-    relocations: &mut Vec<Relocation>,
+    races: &mut Races,
     outbox: &mut Outbox,
 ) -> Vec<RecordUpdate> {
     let mut changes = list_changes(operations).peekable();
@@ -170,7 +182,12 @@ fn apply_changes(
     for update in &mut updates {
         while let Some((operation, change)) = changes.next_if(|(operation, _)| operation.inode == update.inode) {
             let (inode, timestamp) = (update.inode, operation.stamp.timestamp);
-            update.record.merge_change(inode, timestamp, change, contexts.get(&(inode, timestamp)), relocations);
+            let (context, lost_count) = (contexts.get(&(inode, timestamp)), races.lost_moves.len());
+            update.record.merge_change(inode, timestamp, change, context, &mut races.lost_moves);
+            let create_race =
+                || PathChange { directory: inode, former_parent: None, timestamp, context: context.cloned() };
+            let departure = context.and_then(|context| PathChange::from_operation(operation, context));
+            races.path_changes.extend(departure.or_else(|| (races.lost_moves.len() > lost_count).then(create_race)));
             if change.can_remove_last_token() {
                 outbox.add_announcement(update.inode);
             }

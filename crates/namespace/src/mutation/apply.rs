@@ -72,7 +72,7 @@ impl Mutation<'_, '_> {
             if let Some(delta) = HeaderDelta::from_operation(operation) {
                 self.add_header_delta(operation.inode, delta, &mut deltas)?;
             }
-            annotations.context = self.create_operation_context(operation, plan);
+            annotations.context = self.record_operation_context(operation, plan)?;
             publish_operation(self.transaction, self.state.shards, operation, &annotations, &plan.files, is_rewrite);
         }
         for &mut ((directory, shard), ref mut delta) in &mut deltas.0 {

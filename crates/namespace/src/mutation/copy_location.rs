@@ -18,31 +18,32 @@ use crate::permissions::User;
 use crate::rows::{RowKey, decode_stored};
 use crate::service::{Failure, NamespaceService};
 
-/// The search needs other shards, without which the write proceeds after this time.
-const SEARCH_TIMEOUT: Duration = Duration::from_millis(300);
+/// Limits the search for a link that all users can reach. One that the writer can reach is enough.
+const COMMON_LINK_SEARCH_TIMEOUT: Duration = Duration::from_millis(300);
 
 impl NamespaceService {
-    /// Precedes `call`, which the leader of `shard` coordinates.
-    pub async fn prefer_reachable_links(&self, shard: ShardId, user: &User, call: &Call) {
+    /// Precedes `call`, which the leader of `shard` coordinates. Fails if the search needs a shard that does not answer.
+    pub async fn prefer_reachable_links(&self, shard: ShardId, user: &User, call: &Call) -> Result<(), StoreError> {
         let search = async |user: &User, inode| {
-            if !user.is_root() && self.is_writable_with_several_parents(shard, user, inode) {
-                let search = self
-                    .store
-                    .router
-                    .runtime
-                    .run_with_timeout(SEARCH_TIMEOUT, self.prefer_reachable_link(shard, user, inode));
-                let _ = Box::pin(search).await;
+            if user.is_root() || !self.is_writable_with_several_parents(shard, user, inode) {
+                return Ok(());
+            }
+            // A link that needs no owner's permissions is also within reach of the other writers.
+            let (runtime, anonymous) = (&self.store.router.runtime, user.to_anonymous_user());
+            let common_search = self.prefer_reachable_link(shard, &anonymous, inode);
+            if let Ok(Ok(true)) = Box::pin(runtime.run_with_timeout(COMMON_LINK_SEARCH_TIMEOUT, common_search)).await {
+                return Ok(());
+            }
+            match Box::pin(self.prefer_reachable_link(shard, user, inode)).await {
+                Err(Failure::Store(error)) => Err(error),
+                _ => Ok(()),
             }
         };
-        if let Call::CommitFiles(commits) = call {
-            let versions = commits.files.iter().filter_map(|each| Some((each.file.inode, each.version.as_ref()?)));
-            join_all(
-                versions.map(async |(inode, version)| {
-                    search(&user.create_writer(&version.credentials, inode), inode).await
-                }),
-            )
-            .await;
-        }
+        let Call::CommitFiles(commits) = call else { return Ok(()) };
+        let versions = commits.files.iter().filter_map(|each| Some((each.file.inode, each.version.as_ref()?)));
+        let searches = versions
+            .map(async |(inode, version)| search(&user.create_writer(&version.credentials, inode), inode).await);
+        join_all(searches).await.into_iter().collect()
     }
 
     fn is_writable_with_several_parents(&self, shard: ShardId, user: &User, inode: Inode) -> bool {
@@ -54,18 +55,18 @@ impl NamespaceService {
             && user.check_handle_access(inode, attributes.ownership.get_value(), AccessMask::WRITE).is_ok()
     }
 
+    /// Returns whether `user` can reach any link.
     async fn prefer_reachable_link(
         &self,
         shard: ShardId,
         user: &User,
         inode: Inode,
-    ) -> Result<(), Failure<StoreError>> {
+    ) -> Result<bool, Failure<StoreError>> {
         let site = self.store.site;
         let find_current_id = |record: &FileRecord| record.find_preferred_link(site).or(record.get_first_link_id());
-        // A link that needs no owner's permissions is also within reach of the other writers.
-        let (anonymous, mut checked) = (user.to_anonymous_user(), HashSet::default());
+        let mut checked = HashSet::default();
         // The first search reads only the current link, so that a write costs no more for many links.
-        for (is_anonymous, reads_all_links) in [(true, false), (true, true), (false, true)] {
+        for reads_all_links in [false, true] {
             let read = self.store.reads.read(shard, |view| {
                 let Some(mut record) = load_partial_record(inode, view)? else { return Ok(None) };
                 let part =
@@ -76,18 +77,15 @@ impl NamespaceService {
             let record = read.await?.ok_or(Error::StaleInode)?;
             let (current_id, mut links) = (find_current_id(&record), record.list_visible_links());
             links.sort_by_key(|link| Some(link.link_id) != current_id);
-            for link in links.iter().filter(|link| checked.insert((is_anonymous, link.location.parent))) {
-                if self
-                    .can_search_ancestors(if is_anonymous { &anonymous } else { user }, link.location.parent, true)
-                    .await?
-                {
+            for link in links.iter().filter(|link| checked.insert(link.location.parent)) {
+                if self.can_search_ancestors(user, link.location.parent, true).await? {
                     if Some(link.link_id) != current_id {
                         self.run_internal_call(shard, &PreferLink { inode, link_id: link.link_id }).await?;
                     }
-                    return Ok(());
+                    return Ok(true);
                 }
             }
         }
-        Ok(())
+        Ok(false)
     }
 }

@@ -21,6 +21,7 @@ use serde::{Deserialize, Serialize};
 use super::{CallResult, Mutation};
 use crate::application::NodeState;
 use crate::locks::{get_directory_lock, get_token_lock};
+use crate::path_changes::lock_path_change;
 use crate::pending_moves::find_possible_ancestor;
 use crate::rows::decode_stored;
 use crate::service::Failure;
@@ -75,7 +76,10 @@ impl Mutation<'_, '_> {
         let own_token = (!request.is_move()).then_some((request.directory, LockMode::Exclusive));
         let tokens = request.list_parents().map(|parent| (parent, LockMode::Shared)).chain(own_token);
         let token_locks = tokens.map(|(inode, mode)| transaction.lock(shard, get_token_lock(inode), mode));
-        let token_locks = token_locks.fold(Ok(()), Result::and);
+        let mut token_locks = token_locks.fold(Ok(()), Result::and);
+        if request.is_move() && request.source_parent != request.target_parent {
+            token_locks = lock_path_change(transaction, request.directory, true).and(token_locks);
+        }
         let lock = get_directory_lock(request.directory);
         let mut reply = token_locks.and(transaction.compute_value(
             shard,

@@ -3,16 +3,18 @@
 //! A merge publishes no operation. It leaves an `UnpublishedRestriction` row, which the leader of that shard turns into one.
 
 use pandofs_crdt::{
-    Change, FileChange, FileUpdate, Inode, Operation, OperationContext, Plan, Restrictions, Stamp, Timestamp,
+    Change, FileChange, FileUpdate, Inode, Operation, OperationContext, PathChange, Plan, Restrictions, Stamp,
+    Timestamp, is_narrowing,
 };
 use pandofs_protocol::is_directory_inode;
-use pandofs_store::{LockMode, StoreError, Write};
+use pandofs_store::{Interrupt, LockMode, StoreError, Write};
 use pandofs_transport::ShardId;
 
 use super::attributes::append_file_change;
 use super::content::get_next_stamp;
 use super::{CallResult, Mutation};
 use crate::file::load_partial_record;
+use crate::path_changes::{lock_path_change, write_path_change};
 use crate::rows::RowKey;
 use crate::service::NamespaceService;
 
@@ -33,8 +35,28 @@ fn create_directory_operation(inode: Inode, stamp: Stamp, restrictions: &Restric
 }
 
 impl Mutation<'_, '_> {
-    /// The context with which `operation`, which is part of `plan`, is published.
-    pub(super) fn create_operation_context(&self, operation: &Operation, plan: &Plan) -> Option<OperationContext> {
+    /// The context with which `operation`, which is part of `plan`, is published. Stores its [`PathChange`], if it is one.
+    pub(super) fn record_operation_context(
+        &mut self,
+        operation: &Operation,
+        plan: &Plan,
+    ) -> Result<Option<OperationContext>, Interrupt> {
+        if let Change::DirectoryAttributes(update) = &operation.change {
+            let is_existing = ![Some(Inode::ROOT), *self.new_inode].contains(&Some(operation.inode));
+            let Some(after) = update.ownership.filter(|_| is_existing) else { return Ok(None) };
+            if !is_narrowing(self.lock_home_header(operation.inode, LockMode::Shared)?.get_ownership(), after) {
+                return Ok(None);
+            }
+        }
+        let context = self.create_operation_context(operation, plan);
+        if let Some(change) = context.as_ref().and_then(|context| PathChange::from_operation(operation, context)) {
+            lock_path_change(self.transaction, change.directory, change.former_parent.is_some())?;
+            write_path_change(&change, &mut |write| self.transaction.write(ShardId::TOPOLOGY, write));
+        }
+        Ok(context)
+    }
+
+    fn create_operation_context(&self, operation: &Operation, plan: &Plan) -> Option<OperationContext> {
         let (store, timestamp) = (&self.service.store, operation.stamp.timestamp);
         let get_merged_time = |site| (site, store.shards.get_merged_timestamp(self.shard, site));
         let get_merged = || store.router.layout.list_sites().map(get_merged_time).collect();
@@ -46,6 +68,9 @@ impl Mutation<'_, '_> {
             Change::Directory(change) => {
                 let (_, record) = plan.directories.iter().find(|(inode, _)| *inode == operation.inode)?;
                 OperationContext::from_directory_change(timestamp, change, record, get_merged)
+            }
+            Change::DirectoryAttributes(_) => {
+                Some(OperationContext { merged: get_merged(), ..OperationContext::default() })
             }
             _ => None,
         }

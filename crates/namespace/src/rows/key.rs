@@ -37,6 +37,7 @@ const LINK_INDEX: u8 = 26;
 const VERSION_INDEX: u8 = 27;
 const TOKEN_SECRET: u8 = 28;
 const UNPUBLISHED_RESTRICTION: u8 = 29;
+const PATH_CHANGE: u8 = 30;
 const UNION: u8 = 32;
 const COLLISION: u8 = 33;
 const UNION_SCAN: u8 = 34;
@@ -104,6 +105,7 @@ pub enum RowKey {
     RemovedDirectory(Inode),
     AccessRace(Inode),
     UnpublishedRestriction(Inode),
+    PathChange { timestamp: Timestamp, directory: Inode, former_parent: Option<Inode> },
     Link { inode: Inode, link_id: LinkId },
     LinkIndex { inode: Inode, timestamp: Timestamp },
     VersionIndex { inode: Inode, term: u64, timestamp: Timestamp },
@@ -166,6 +168,11 @@ impl RowKey {
             Self::Lineage(inode) => encode_prefix(&[LINEAGE], *inode, &[]),
             Self::AccessRace(inode) => encode_prefix(&[ACCESS_RACE], *inode, &[]),
             Self::UnpublishedRestriction(inode) => encode_prefix(&[UNPUBLISHED_RESTRICTION], *inode, &[]),
+            Self::PathChange { timestamp, directory, former_parent } => {
+                let mut key = join_fields([&[PATH_CHANGE], &encode_timestamp(*timestamp), &directory.0.to_be_bytes()]);
+                key.extend(former_parent.iter().flat_map(|parent| parent.0.to_be_bytes()));
+                key
+            }
             Self::Link { inode, link_id } => encode_prefix(&[LINK], *inode, &encode_link_id(*link_id)),
             Self::LinkIndex { inode, timestamp } => encode_prefix(&[LINK_INDEX], *inode, &encode_timestamp(*timestamp)),
             Self::VersionIndex { inode, term, timestamp } => {
@@ -211,6 +218,12 @@ impl RowKey {
                     PathHash(*path_hash),
                     NameHash(u64::from_be_bytes(name_hash.try_into().ok()?)),
                 ));
+            }
+            PATH_CHANGE => {
+                let (timestamp, mut rest) = key.split_at_checked(TIMESTAMP_BYTES)?;
+                let (timestamp, directory) = (decode_timestamp(timestamp)?, Inode(rest.try_get_u64().ok()?));
+                let former_parent = if rest.is_empty() { None } else { Some(decode_inode(rest)?) };
+                return Some(Self::PathChange { timestamp, directory, former_parent });
             }
             INCOMPLETE => {
                 let (timestamp, inode) = key.get(2..)?.split_at_checked(TIMESTAMP_BYTES)?;
@@ -275,6 +288,7 @@ impl RowKey {
                     | UNION
                     | UNION_SCAN
                     | SUCCESSOR
+                    | PATH_CHANGE
                     | UNPUBLISHED_RESTRICTION)
             )
         )
@@ -403,6 +417,11 @@ pub(crate) mod ranges {
 
     pub fn get_unpublished_restriction_range() -> KeyRange {
         KeyRange::with_prefix([UNPUBLISHED_RESTRICTION])
+    }
+
+    /// The `PathChange` rows whose time is below `end_time`.
+    pub fn get_path_change_range(end_time: u64) -> KeyRange {
+        KeyRange::new(vec![PATH_CHANGE], join_fields([&[PATH_CHANGE], &end_time.to_be_bytes()]).into_vec())
     }
 
     pub fn get_move_log_range() -> KeyRange {
@@ -535,6 +554,8 @@ mod tests {
             RowKey::RemovedDirectory(inode),
             RowKey::AccessRace(inode),
             RowKey::UnpublishedRestriction(inode),
+            RowKey::PathChange { timestamp, directory: inode, former_parent: None },
+            RowKey::PathChange { timestamp, directory: inode, former_parent: Some(Inode(9)) },
             RowKey::Link { inode, link_id: LinkId::Derived { timestamp, inode: Inode(9) } },
             RowKey::LinkIndex { inode, timestamp },
             RowKey::VersionIndex { inode, term: 7, timestamp },

@@ -1,8 +1,8 @@
 //! The access, location and number of conflict copies.
 
 use pandofs_crdt::MAX_INHERITING_COPY_COUNT;
-use pandofs_protocol::{Call, ConflictKind, Inode, Reply, XattrMode};
-use pandofs_transport::SiteId;
+use pandofs_protocol::{Call, ConflictKind, Inode, Reply, ShardMap, XattrMode};
+use pandofs_transport::{ShardId, SiteId};
 
 use crate::large_records::add_versions;
 use crate::session::{Session, to_bytes, to_text};
@@ -96,6 +96,32 @@ fn each_copy_is_within_reach_of_its_writer_although_the_writers_share_no_link() 
             assert_eq!(list_names(&p, private).await.len(), unreachable_count);
         });
     }
+}
+
+#[test]
+fn copy_is_within_reach_of_a_writer_whose_search_outlasts_an_election() {
+    run_test(7, 4000, async |cluster, [p, q, _]| {
+        let writer = Session::open_as(cluster, 0, 10, true);
+        let home = writer.make_directory_with_mode(ROOT, "home", 0o700).await.unwrap();
+        let topology_leader = cluster.find_leader(SiteId(0), ShardId::TOPOLOGY).await.unwrap();
+        let mut files = Vec::new();
+        for index in 0..8 {
+            let private = p.make_directory_with_mode(ROOT, &index.to_string(), 0o700).await.unwrap();
+            let shard = ShardMap::new(&cluster.layout).get_home_shard(private);
+            if cluster.find_leader(SiteId(0), shard).await != Some(topology_leader) {
+                files.push(p.create_file(private, "f", "").await.unwrap());
+            }
+        }
+        p.set_mode(files[0], 0o666).await.unwrap();
+        p.link(files[0], home, "f").await.unwrap();
+        merge_sites(cluster).await;
+        isolate_sites(&cluster.simulation);
+        cluster.simulation.isolate_node(topology_leader);
+        writer.write_file(files[0], "one").await.unwrap();
+        q.write_file(files[0], "two").await.unwrap();
+        merge_sites(cluster).await;
+        assert_eq!(list_names(&writer, home).await, ["f", "f.conflict-p"]);
+    });
 }
 
 #[test]

@@ -3,12 +3,14 @@
 use std::rc::Rc;
 use std::time::Duration;
 
+use futures_util::future::{join, join_all};
 use pandofs_crdt::testing::parse_command;
 use pandofs_fsck::check_cluster;
-use pandofs_protocol::{AttributeChanges, ConflictKind, Error, Ownership};
+use pandofs_namespace::NamespaceOptions;
+use pandofs_protocol::{AttributeChanges, ConflictKind, Error, Inode, Ownership};
 use pandofs_runtime_sim::Simulation;
-use pandofs_server::SimulatedCluster;
-use pandofs_transport::SiteId;
+use pandofs_server::{NodeOptions, SimulatedCluster};
+use pandofs_transport::{Layout, SiteId};
 
 use crate::scenarios::run_command;
 use crate::session::{Session, to_text};
@@ -19,8 +21,13 @@ const OWNER_UID: u32 = 1001;
 
 async fn run_script(cluster: &SimulatedCluster, site_index: u16, script: &str) {
     let session = Session::open_as(cluster, site_index, OWNER_UID, true);
-    for command in script.split(';') {
-        run_command(&session, &parse_command(command).unwrap()).await;
+    for command in script.split_terminator(';') {
+        if let ["chmod", path, mode] = Vec::from_iter(command.split_whitespace())[..] {
+            let inode = read_tree(&session).await[path].attributes.inode;
+            session.set_mode(inode, u16::from_str_radix(mode, 8).unwrap()).await.unwrap();
+        } else {
+            run_command(&session, &parse_command(command).unwrap()).await;
+        }
     }
 }
 
@@ -97,6 +104,135 @@ fn undone_move_into_a_private_directory_keeps_its_access() {
 fn restriction_covers_what_the_same_merge_takes_out_of_the_directory() {
     let scripts = ["mv public/d private/d; mv public/x private/d/x", "mv public/d public/e; mv public/x public/y"];
     check_race("mkdir public/d; mkdir public/x", &scripts, "public/e=700 public/y=700");
+}
+
+#[test]
+fn subdirectory_that_leaves_a_directory_while_that_becomes_private_keeps_its_access() {
+    let setup = "mkdir public/d; mkdir public/d/s; mkdir public/d/s/t";
+    for narrowing in ["mv public/d private/d", "chmod public 700"] {
+        check_race(setup, &[narrowing, "mv public/d/s open/s"], "open/s=700");
+        check_race(setup, &[narrowing, "mv public/d/s/t open/t; rm public/d/s"], "open/t=700");
+        check_race(setup, &[narrowing, "mv public/d/s open/s; mv open/s/t open/t"], "open/s=700 open/t=700");
+    }
+    let scripts = ["mv public/d private/d", "mv public/d/s open/s", "mv public/d public/e"];
+    check_race(setup, &scripts, "open/s=700 public/e=700");
+}
+
+#[test]
+fn departure_from_a_large_subtree_is_found_after_a_restart() {
+    Simulation::run(1, async |simulation| {
+        let namespace = NamespaceOptions { max_inline_regrouping_count: 1, ..NamespaceOptions::default() };
+        let (layout, options) =
+            (Layout::create_uniform(&["p", "q", "r"], 3, 2), NodeOptions { namespace, ..NodeOptions::default() });
+        let cluster = SimulatedCluster::start(simulation, layout, options).await;
+        let setup = "mkdir open; mkdir a; mkdir a/b; mkdir a/c; mkdir a/d; mkdir a/d/e; mkdir a/d/e/f; mkdir a/d/e/f/s";
+        run_script(&cluster, 0, setup).await;
+        simulation.sleep(Duration::from_secs(1)).await;
+        merge_sites(&cluster).await;
+        isolate_sites(simulation);
+        run_script(&cluster, 0, "chmod a 700").await;
+        run_script(&cluster, 1, "mv a/d/e/f/s open/s").await;
+        for node in cluster.list_nodes().into_iter().filter(|node| node.site == SiteId(1)) {
+            cluster.stop_node(node).await;
+            cluster.restart_node(node);
+            cluster.wait_for_voters().await;
+        }
+        assert_eq!(format_restricted_paths(&pull_from_all(&cluster, 1).await), "open/s=700");
+    });
+}
+
+#[test]
+fn departure_is_found_after_its_placement_was_retracted() {
+    let moves = "mv public/d/s open/s; mv open/s public/s; mv public/s open/s; mv open/s public/s";
+    let scripts = ["mv public/d private/d", &format!("{moves}; mv public/s open/s; mv open/s public/s")];
+    check_race("mkdir public/d; mkdir public/d/s", &scripts, "public/s=700");
+}
+
+#[test]
+fn departure_restricts_nothing_unless_it_races_a_narrowing_above_it() {
+    let setup = "mkdir public/d; mkdir public/d/s; mkdir private/s; mkdir open/d";
+    check_race(setup, &["mv public/d open/e; chmod public 775", "mv public/d/s public/s"], "");
+    check_race(setup, &["mv open/d private/d", "mv public/d/s public/s; mv private/s open/s"], "");
+    check_race(setup, &["mv public/d/s open/s; chmod public 700"], "");
+}
+
+/// Site 2 merges the narrowing together with the departures.
+#[test]
+fn narrowing_races_only_the_departures_that_its_site_has_not_merged() {
+    let setup = "mkdir public/d; mkdir public/a; mkdir public/b";
+    for (first, second, expected) in [
+        ("mv public/d open/d", "", ""),
+        ("", "mv public/d open/d", "open/d=700"),
+        ("mv public/a open/a", "mv public/b open/b", "open/b=700"),
+    ] {
+        Simulation::run(1, async |simulation| {
+            let cluster = start_race(simulation, setup, &["mkdir open/x", first]).await;
+            pull_from_all(&cluster, 0).await;
+            run_script(&cluster, 0, "chmod public 700").await;
+            run_script(&cluster, 1, second).await;
+            assert_eq!(format_restricted_paths(&pull_from_all(&cluster, 2).await), expected);
+            merge_sites(&cluster).await;
+            assert_eq!(format_restricted_paths(&read_common_tree(&cluster).await), expected);
+        });
+    }
+}
+
+#[test]
+fn narrowing_covers_a_move_whose_loss_or_undoing_was_merged_before_it() {
+    let setup = "mkdir public/d; mkdir open/p";
+    for scripts in [["mv public/d open/p/d", "mv public/d public/e"], ["mv open/p public/d/p", "mv public/d open/p/d"]]
+    {
+        Simulation::run(1, async |simulation| {
+            let cluster = start_race(simulation, setup, &scripts).await;
+            let is_undone = scripts[0].ends_with("/p");
+            assert_eq!(format_restricted_paths(&pull_from_all(&cluster, 2).await), "");
+            run_script(&cluster, is_undone.into(), "chmod open/p 700").await;
+            let expected = if is_undone { "public/d=700 public/d/p=700" } else { "open/p=700 public/e=700" };
+            assert_eq!(format_restricted_paths(&pull_from_all(&cluster, 2).await), expected);
+        });
+    }
+}
+
+/// One site makes all its calls at once. The other makes one in each millisecond, so some fall within the merge of those.
+#[test]
+fn call_during_a_merge_either_follows_it_or_races_it() {
+    for narrows_locally in [false, true] {
+        Simulation::run(1, async |simulation| {
+            let cluster = start_cluster(simulation, 2, 4000).await;
+            let create_pair = async |index: u32| {
+                let local = Session::open(&cluster, 0);
+                let parent = local.make_directory(Inode::ROOT, &index.to_string()).await.unwrap();
+                (index, parent, local.make_directory(parent, "s").await.unwrap())
+            };
+            let pairs = join_all((0..400).map(create_pair)).await;
+            simulation.sleep(Duration::from_secs(1)).await;
+            merge_sites(&cluster).await;
+            // Site 0 gets no restriction from site 1, which merges nothing.
+            simulation.block_requests(SiteId(0), SiteId(1));
+            // Returns whether its site has not shown the other call by its end.
+            let run_call = async |site_index: u16, is_narrowing: bool, (index, parent, _): (u32, Inode, Inode)| {
+                let session = Session::open(&cluster, site_index);
+                if is_narrowing {
+                    session.set_mode(parent, 0o700).await.unwrap();
+                    session.look_up(parent, "s").await.is_ok()
+                } else {
+                    session.rename((parent, "s"), (Inode::ROOT, &format!("s{index}"))).await.unwrap();
+                    session.get_attributes(parent).await.unwrap().mode == 0o755
+                }
+            };
+            let run_local_call = async |pair: (u32, Inode, Inode)| {
+                simulation.sleep(pair.0 * Duration::from_millis(1)).await;
+                run_call(0, narrows_locally, pair).await
+            };
+            let remote_calls = join_all(pairs.iter().map(|&pair| run_call(1, !narrows_locally, pair)));
+            let (_, races) = join(remote_calls, join_all(pairs.iter().copied().map(run_local_call))).await;
+            let local = Session::open(&cluster, 0);
+            assert!(races.contains(&true) && races.contains(&false));
+            for (&(index, _, child), _) in pairs.iter().zip(races).filter(|(_, is_race)| *is_race) {
+                assert_eq!(local.get_attributes(child).await.unwrap().mode, 0o700, "directory {index}");
+            }
+        });
+    }
 }
 
 #[test]

@@ -3,7 +3,8 @@
 //! The oracle uses only the paths and modes that each site shows. One user owns everything, so an *audience* has two bits:
 //! the other members of the group, and all remaining users.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
+use std::iter;
 use std::time::Duration;
 
 use pandofs_fsck::check_cluster;
@@ -41,34 +42,67 @@ fn list_contents(tree: &Tree) -> impl Iterator<Item = (&String, &String)> {
     tree.iter().filter_map(|(path, node)| Some((path, node.content.as_ref()?)))
 }
 
-struct WrittenContent {
-    file: Inode,
+/// When and where a call ran.
+#[derive(Clone, Copy)]
+struct Event {
     site: usize,
     step: usize,
-    /// The writer's site had merged all calls before this step.
+    /// Its site had merged all calls before this step.
     merged_step: usize,
-    /// Those who could read it where it was written, or after a call at a site that showed it.
-    audience: Audience,
-    /// The directories above it at the writer's site, with their parents.
-    ancestors: BTreeMap<Inode, Inode>,
 }
 
-/// A call on a directory that applies to what other sites write below it, as `docs/semantics.md` states.
-struct Opening {
-    site: usize,
-    step: usize,
-    directory: Inode,
+impl Event {
+    fn has_observed(self, other: Self) -> bool {
+        other.step <= if other.site == self.site { self.step } else { self.merged_step }
+    }
+}
+
+/// The call of `event` has shown `child` in `parent`.
+#[derive(Clone, Copy)]
+struct Edge {
+    event: Event,
+    child: Inode,
+    parent: Inode,
+    parent_mode: Audience,
+    /// Those who could not search `parent` there.
+    excluded: Audience,
+}
+
+/// The edges from the node at `path` to the root.
+fn list_edges(tree: &Tree, path: &str, event: Event) -> Vec<Edge> {
+    let create_edge = |path: &str| {
+        let (parent_path, _) = path.rsplit_once('/')?;
+        let (child, parent) = (tree[path].attributes.inode, &tree[parent_path].attributes);
+        let excluded = EVERYBODY & !compute_audience(tree, parent_path);
+        Some(Edge { event, child, parent: parent.inode, parent_mode: parent.mode, excluded })
+    };
+    iter::successors(Some(path), |path| Some(path.rsplit_once('/')?.0)).filter_map(create_edge).collect()
+}
+
+struct WrittenContent {
+    event: Event,
+    file: Inode,
+    /// Those who could read it where it was written, or after a call at a site that showed it.
     audience: Audience,
-    /// For a move that opens nothing at its own site: it counts only for a writer that saw `directory` in this parent.
-    former_parent: Option<Inode>,
+    /// Its paths at the writer's site.
+    edges: Vec<Edge>,
+}
+
+/// A `chmod` or move that has given further users access to `directory` at its own site. As on a local disk, that includes
+/// whatever other calls put there.
+struct Opening {
+    event: Event,
+    directory: Inode,
+    gained_audience: Audience,
+    gained_mode: Audience,
 }
 
 #[derive(Default)]
 struct Oracle {
     contents: BTreeMap<String, WrittenContent>,
     openings: Vec<Opening>,
-    /// Each inode, with each directory that a site has shown above it.
-    shown_ancestors: BTreeSet<(Inode, Inode)>,
+    /// The edges that moves and links have added.
+    added_edges: Vec<Edge>,
     merged_steps: [usize; SITE_COUNT],
     /// The checks of content from which some user had to be excluded.
     private_check_count: usize,
@@ -76,53 +110,58 @@ struct Oracle {
 
 impl Oracle {
     fn record_call(&mut self, site: usize, step: usize, before: &Tree, after: &Tree) {
+        let event = Event { site, step, merged_step: self.merged_steps[site] };
         for (path, content) in list_contents(after) {
-            let (merged_step, ancestors) = (self.merged_steps[site], BTreeMap::new());
-            let file = after[path].attributes.inode;
-            self.shown_ancestors.extend(list_ancestors(after, path).map(|node| (file, node.attributes.inode)));
-            let new_content = WrittenContent { file, site, step, merged_step, audience: 0, ancestors };
+            let new_content =
+                WrittenContent { event, file: after[path].attributes.inode, audience: 0, edges: Vec::new() };
             let written = self.contents.entry(content.clone()).or_insert(new_content);
             written.audience |= compute_audience(after, path);
-            if written.step == step {
-                written.ancestors.extend(list_ancestors(after, path).map(|node| (node.attributes.inode, node.parent)));
+            if written.event.step == step {
+                written.edges.extend(list_edges(after, path, event));
             }
         }
-        for (path, node) in after.iter().filter(|(_, node)| node.content.is_none()) {
-            let directory = node.attributes.inode;
-            let Some((old_path, old)) = before.iter().find(|(_, old)| old.attributes.inode == directory) else {
-                continue;
-            };
-            let audience = compute_audience(after, path);
-            let gained = compute_path_audience(after, path) & !compute_path_audience(before, old_path)
-                | node.attributes.mode & !old.attributes.mode;
-            self.openings.push(Opening { site, step, directory, audience: gained & EVERYBODY, former_parent: None });
-            if old.parent != node.parent {
-                self.openings.push(Opening { site, step, directory, audience, former_parent: Some(old.parent) });
+        for (path, node) in after {
+            let inode = node.attributes.inode;
+            let mut old_nodes = before.iter().filter(|(_, old)| old.attributes.inode == inode);
+            if old_nodes.clone().all(|(_, old)| old.parent != node.parent) {
+                self.added_edges.extend(list_edges(after, path, event));
+            }
+            if let Some((old_path, old)) = old_nodes.next().filter(|_| node.content.is_none()) {
+                let gained_audience = compute_audience(after, path) & !compute_audience(before, old_path);
+                let gained_mode = node.attributes.mode & !old.attributes.mode;
+                self.openings.push(Opening { event, directory: inode, gained_audience, gained_mode });
             }
         }
-        self.openings.retain(|opening| opening.audience != 0);
+        self.openings.retain(|opening| opening.gained_audience | opening.gained_mode != 0);
+    }
+
+    /// Those whom an opening admits to `written`. A call must have put it below the opened directory while that excluded them,
+    /// and each directory in between must admit them too.
+    fn compute_opened_audience(&self, written: &WrittenContent) -> Audience {
+        let racing_edges = self.added_edges.iter().filter(|edge| !written.event.has_observed(edge.event));
+        let mut audiences: BTreeMap<Inode, Audience> = BTreeMap::new();
+        loop {
+            let previous = audiences.clone();
+            for edge in written.edges.iter().chain(racing_edges.clone()) {
+                let is_applicable =
+                    |each: &&Opening| each.directory == edge.parent && !edge.event.has_observed(each.event);
+                let (gained, mode) = (self.openings.iter().filter(is_applicable))
+                    .fold((0, edge.parent_mode), |(gained, mode), each| {
+                        (gained | each.gained_audience, mode | each.gained_mode)
+                    });
+                let inherited = previous.get(&edge.parent).map_or(0, |audience| audience & mode);
+                *audiences.entry(edge.child).or_default() |= (gained | inherited) & edge.excluded;
+            }
+            if audiences == previous {
+                return audiences.get(&written.file).copied().unwrap_or(0);
+            }
+        }
     }
 
     fn check_tree(&mut self, tree: &Tree) {
         for (path, content) in list_contents(tree) {
             let written = &self.contents[content];
-            let is_applicable = |opening: &&Opening| {
-                let seen_parent = written.ancestors.get(&opening.directory);
-                let is_ancestor = || {
-                    self.shown_ancestors.contains(&(written.file, opening.directory))
-                        || list_ancestors(tree, path).any(|node| node.attributes.inode == opening.directory)
-                };
-                let is_unobserved =
-                    opening.step > if opening.site == written.site { written.step } else { written.merged_step };
-                match (opening.former_parent, seen_parent) {
-                    (Some(parent), _) => is_unobserved && seen_parent == Some(&parent),
-                    (None, Some(_)) => is_unobserved,
-                    // A racing move can have put the content below a directory that its own site had opened.
-                    (None, None) => opening.step > written.merged_step && is_ancestor(),
-                }
-            };
-            let allowed =
-                self.openings.iter().filter(is_applicable).fold(written.audience, |all, each| all | each.audience);
+            let allowed = written.audience | self.compute_opened_audience(written);
             self.private_check_count += usize::from(allowed != EVERYBODY);
             let excess = compute_audience(tree, path) & !allowed;
             let modes = Vec::from_iter(tree.iter().map(|(path, node)| format!("{path} {:o}", node.attributes.mode)));

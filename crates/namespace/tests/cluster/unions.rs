@@ -149,6 +149,35 @@ fn private_member_stays_private_and_is_listed_until_the_next_chmod() {
     });
 }
 
+/// Three users of one group create `d`. The first two give theirs to another group, before or after sharing it.
+#[test]
+fn chgrp_of_some_members_locks_out_nobody() {
+    run_test(12, 4000, async |cluster, [p, ..]| {
+        let mut sessions = [(0, 1001), (1, 1002), (2, 1003)].map(|user| open_as_group_member(cluster, user));
+        let share = AttributeChanges { mode: Some(0o2770), ..Default::default() };
+        let chgrp = AttributeChanges { gid: Some(60), ..Default::default() };
+        let changes: [&[_]; 3] = [&[share, chgrp], &[chgrp, share], &[]];
+        let mut directories = Vec::new();
+        for (index, (session, changes)) in sessions.iter_mut().zip(changes).enumerate() {
+            session.credentials.groups = changes.first().map(|_| 60).into_iter().collect();
+            let directory = session.make_directory_with_mode(ROOT, "d", 0o770).await.unwrap();
+            for &change in changes {
+                session.set_attributes(directory, change).await.unwrap();
+            }
+            session.create_file(directory, &index.to_string(), "").await.unwrap();
+            directories.push(directory);
+        }
+        merge_sites(cluster).await;
+        assert_eq!(list_names(&p, ROOT).await, ["d", "d.conflict-r"]);
+        let expected: [&[_]; 3] = [&["0", "1"], &["0", "1"], &["2"]];
+        for ((session, &directory), names) in sessions.iter().zip(&directories).zip(expected) {
+            assert_eq!(list_names(session, directory).await, names);
+        }
+        assert_eq!(sessions[2].list_directory(directories[0]).await, Err(Error::AccessDenied));
+        assert_eq!(check_site(&cluster.administrator, R).await.violation_count, 0);
+    });
+}
+
 /// Root creates `n` at two sites, and gives one of them to user 1003 or group 50.
 #[test]
 fn change_of_owner_or_group_opens_no_other_member() {
@@ -167,14 +196,16 @@ fn change_of_owner_or_group_opens_no_other_member() {
         cluster.pull_operations(R, &[P, Q]).await;
         let expected = [
             (ConflictKind::NameClash, "a.conflict-q"),
-            (ConflictKind::AccessRace, "b"),
+            (ConflictKind::NameClash, "b.conflict-q"),
             (ConflictKind::AccessRace, "c"),
         ];
         assert_eq!(list_conflicts(&r).await, expected.map(|(kind, path)| (kind, path.into())));
-        let separate = members[0].1;
-        assert_eq!(user.list_directory(separate).await, Ok(Vec::new()));
+        let separate = [members[0].1, members[1].1];
+        for given in separate {
+            assert_eq!(user.list_directory(given).await, Ok(Vec::new()));
+        }
         for &(secret, given, _) in &members {
-            for member in [secret, given].into_iter().filter(|&member| member != separate) {
+            for member in [secret, given].into_iter().filter(|member| !separate.contains(member)) {
                 assert_eq!(user.list_directory(member).await, Err(Error::AccessDenied));
                 assert_eq!(user.look_up(member, "secret").await, Err(Error::AccessDenied));
                 assert_eq!(user.set_mode(member, 0o777).await, Err(Error::NotPermitted));

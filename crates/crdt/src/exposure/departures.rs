@@ -1,0 +1,94 @@
+//! Finds the directories that have left a parent while another site changed who can reach that parent.
+//!
+//! No record sees both calls: one changes an ancestor, and the other moves a descendant. The site that changed the ancestor has
+//! still shown the descendant below it, and can have written there.
+
+use std::collections::BTreeMap;
+
+use pandofs_runtime::{HashMap, HashSet};
+use serde::{Deserialize, Serialize};
+use smallvec::smallvec;
+
+use super::{OperationContext, Relocation};
+use crate::{Change, Inode, Operation, Timestamp};
+
+/// An operation that can change who reaches the contents of `directory`: a *departure*, after which it has another parent, or a
+/// *narrowing*, after which fewer users can search it.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct PathChange {
+    pub directory: Inode,
+    /// `None` for a narrowing.
+    pub former_parent: Option<Inode>,
+    pub timestamp: Timestamp,
+    /// `None` if it was committed before the current merge, so that it has observed no operation of that merge.
+    pub context: Option<OperationContext>,
+}
+
+impl PathChange {
+    /// `context` is that of `operation`. Of the changes of directory attributes, only a narrowing has one.
+    pub fn from_operation(operation: &Operation, context: &OperationContext) -> Option<Self> {
+        let former_parent = match (&operation.change, operation.touched_parents) {
+            (Change::Directory(_), [Some(source), Some(_)]) => Some(source),
+            (Change::DirectoryAttributes(_), _) => None,
+            _ => return None,
+        };
+        let (directory, timestamp) = (operation.inode, operation.stamp.timestamp);
+        Some(Self { directory, former_parent, timestamp, context: Some(context.clone()) })
+    }
+
+    /// False if both were committed, because an earlier merge has compared them.
+    fn is_new_race(&self, other: &Self) -> bool {
+        let has_observed = |left: &Self, right: &Self| {
+            left.context.as_ref().is_some_and(|context| context.has_observed(left.timestamp, right.timestamp))
+        };
+        (self.context.is_some() || other.context.is_some()) && !has_observed(self, other) && !has_observed(other, self)
+    }
+}
+
+/// The part of the merged tree above the former parents of `departures`.
+#[derive(Default)]
+pub struct DepartureGraph {
+    /// Each with the parent that its directory has in the merged tree.
+    pub departures: Vec<(PathChange, Inode)>,
+    /// The changes of the directories in the graph.
+    pub changes: Vec<PathChange>,
+    /// For each directory, those whose access depends on it: its children, the other members of its union, and those that a
+    /// race of this merge takes out of it.
+    pub dependents: HashMap<Inode, Vec<Inode>>,
+}
+
+impl DepartureGraph {
+    /// One for each departure that has raced a change of its former parent, or of a directory above that. Such a departure passes
+    /// the change on, because the site of the change has shown the departed directory in its former place.
+    pub fn list_relocations(&self) -> Vec<Relocation> {
+        let mut departure_indexes: HashMap<Inode, Vec<usize>> = HashMap::default();
+        for (index, (departure, _)) in self.departures.iter().enumerate() {
+            departure.former_parent.iter().for_each(|&parent| departure_indexes.entry(parent).or_default().push(index));
+        }
+        let (mut relocations, mut visited) = (BTreeMap::new(), HashSet::default());
+        for change in &self.changes {
+            let mut pending = vec![change.directory];
+            visited.clear();
+            while let Some(directory) = pending.pop() {
+                if !visited.insert(directory) {
+                    continue;
+                }
+                pending.extend(self.dependents.get(&directory).into_iter().flatten());
+                for &index in departure_indexes.get(&directory).into_iter().flatten() {
+                    let (departure, target) = &self.departures[index];
+                    if change.is_new_race(departure) {
+                        pending.push(departure.directory);
+                        let create_relocation = || Relocation {
+                            inode: departure.directory,
+                            sources: smallvec![directory],
+                            target: *target,
+                            causes: smallvec![departure.timestamp],
+                        };
+                        relocations.entry(index).or_insert_with(create_relocation).add_cause(change.timestamp);
+                    }
+                }
+            }
+        }
+        relocations.into_values().filter(|each| !each.sources.contains(&each.target)).collect()
+    }
+}

@@ -72,10 +72,12 @@ Without restrictions, the default seeds fail.
 Its first oracle was loosened twice after failing seeds, for content in a directory that another call opens. A second model reviewed that. The reason
 was right: a `chmod 755` on a local disk also publishes what was put there a moment before, and the only other rule would let no busy directory ever be opened.
 But the oracle excused too much. It accepted any opening of any directory that had ever been above the file, even if a barrier in between remained, and
-any move of an ancestor, which was the leak of the previous section. An opening now counts only if its own site gave the user access to the
-directory, a call had put the content there while that user was excluded, and each directory in between admits the user.
+any move of an ancestor, which was the leak of the previous section. Now a call must have put the content where the user was excluded, and each barrier that
+excluded the user must have been removed by a call whose own site had that barrier.
 
-SEEDS
+The reviewer's first version asked that one site had given the user access all the way. It passed seeds 0 to 116. In seed 117, one site moved a directory of
+mode 750 out of a private one, while another ran `chmod 755` on it. Each call removes one barrier on purpose, and both orders give that result on a local
+disk, so the oracle now adds openings up.
 
 A wrong guess cost some time: the first tests showed no restriction at two of three sites. The test helper had waited 4 s for a merge, and
 a stream whose request a partition has dropped continues only after 10 s.

@@ -44,6 +44,7 @@ pub const PROBES: &[(&str, u64)] = &[
     ("crdt.name_clash_lost", 200),
     ("crdt.pop_undone", 200),
     ("crdt.union_separated", 200),
+    ("namespace.all_departures_checked", 200),
     ("namespace.chunks_collected", 200),
     ("namespace.collision_corrected", 200),
     ("namespace.deferred_row_applied_for_excerpt", 200),

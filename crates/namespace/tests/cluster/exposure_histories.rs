@@ -64,8 +64,8 @@ struct Edge {
     child: Inode,
     parent: Inode,
     parent_mode: Audience,
-    /// Those who could not search `parent` there.
-    excluded: Audience,
+    /// Those who could search all ancestors of `parent` there.
+    path_audience: Audience,
 }
 
 /// The edges from the node at `path` to the root.
@@ -73,8 +73,8 @@ fn list_edges(tree: &Tree, path: &str, event: Event) -> Vec<Edge> {
     let create_edge = |path: &str| {
         let (parent_path, _) = path.rsplit_once('/')?;
         let (child, parent) = (tree[path].attributes.inode, &tree[parent_path].attributes);
-        let excluded = EVERYBODY & !compute_audience(tree, parent_path);
-        Some(Edge { event, child, parent: parent.inode, parent_mode: parent.mode, excluded })
+        let path_audience = compute_path_audience(tree, parent_path);
+        Some(Edge { event, child, parent: parent.inode, parent_mode: parent.mode, path_audience })
     };
     iter::successors(Some(path), |path| Some(path.rsplit_once('/')?.0)).filter_map(create_edge).collect()
 }
@@ -88,12 +88,12 @@ struct WrittenContent {
     edges: Vec<Edge>,
 }
 
-/// A `chmod` or move that has given further users access to `directory` at its own site. As on a local disk, that includes
-/// whatever other calls put there.
+/// A call after which, at its own site, further users can search `directory` or all its ancestors. It has removed a barrier on
+/// purpose, also for what other calls put there.
 struct Opening {
     event: Event,
     directory: Inode,
-    gained_audience: Audience,
+    gained_path_audience: Audience,
     gained_mode: Audience,
 }
 
@@ -127,16 +127,17 @@ impl Oracle {
                 self.added_edges.extend(list_edges(after, path, event));
             }
             if let Some((old_path, old)) = old_nodes.next().filter(|_| node.content.is_none()) {
-                let gained_audience = compute_audience(after, path) & !compute_audience(before, old_path);
+                let gained_path_audience =
+                    compute_path_audience(after, path) & !compute_path_audience(before, old_path);
                 let gained_mode = node.attributes.mode & !old.attributes.mode;
-                self.openings.push(Opening { event, directory: inode, gained_audience, gained_mode });
+                self.openings.push(Opening { event, directory: inode, gained_path_audience, gained_mode });
             }
         }
-        self.openings.retain(|opening| opening.gained_audience | opening.gained_mode != 0);
+        self.openings.retain(|opening| opening.gained_path_audience | opening.gained_mode != 0);
     }
 
-    /// Those whom an opening admits to `written`. A call must have put it below the opened directory while that excluded them,
-    /// and each directory in between must admit them too.
+    /// Those whom openings admit to `written`. Calls must have put it where they were excluded, and openings must have removed
+    /// each barrier that excluded them.
     fn compute_opened_audience(&self, written: &WrittenContent) -> Audience {
         let racing_edges = self.added_edges.iter().filter(|edge| !written.event.has_observed(edge.event));
         let mut audiences: BTreeMap<Inode, Audience> = BTreeMap::new();
@@ -145,12 +146,14 @@ impl Oracle {
             for edge in written.edges.iter().chain(racing_edges.clone()) {
                 let is_applicable =
                     |each: &&Opening| each.directory == edge.parent && !edge.event.has_observed(each.event);
-                let (gained, mode) = (self.openings.iter().filter(is_applicable))
-                    .fold((0, edge.parent_mode), |(gained, mode), each| {
-                        (gained | each.gained_audience, mode | each.gained_mode)
-                    });
-                let inherited = previous.get(&edge.parent).map_or(0, |audience| audience & mode);
-                *audiences.entry(edge.child).or_default() |= (gained | inherited) & edge.excluded;
+                let mut path_audience = edge.path_audience | previous.get(&edge.parent).copied().unwrap_or(0);
+                let mut mode = edge.parent_mode;
+                for opening in self.openings.iter().filter(is_applicable) {
+                    path_audience |= opening.gained_path_audience;
+                    mode |= opening.gained_mode;
+                }
+                *audiences.entry(edge.child).or_default() |=
+                    path_audience & mode & !(edge.path_audience & edge.parent_mode);
             }
             if audiences == previous {
                 return audiences.get(&written.file).copied().unwrap_or(0);

@@ -389,6 +389,8 @@ fn large_union_separates_without_moving_an_entry() {
             q.rename((ROOT, "new"), (ROOT, "renamed")).await.unwrap();
             let write_count = count_entry_writes(R);
             cluster.pull_operations(R, &[Q]).await;
+            // The second follower applies the merge with its next batch.
+            cluster.simulation.sleep(Duration::from_secs(1)).await;
             set_observer(None);
             // Two entries of the root, on three replicas.
             assert_eq!(write_count.get(), 6);

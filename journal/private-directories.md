@@ -62,7 +62,8 @@ travel with the excerpt.
 A restriction is a narrowing too. Its rows have the timestamps of its causes. With the time of its publication, a site that returns after 12 hours would have raced
 every deliberate move out of that directory.
 
-MEASUREMENTS
+The cost of the search is not well measured. `measure_topology_shard` with 30,000 directories and calls, half of them moves, ran four times each way, in a debug
+build on a busy machine. A merged operation took 7.6, 20.0, 12.7 and 8.4 µs of the leader's event loop with the search and its rows, and 7.9, 16.0, 8.3 and 8.5 without.
 
 ## Checks
 
@@ -77,7 +78,7 @@ excluded the user must have been removed by a call whose own site had that barri
 
 The reviewer's first version asked that one site had given the user access all the way. It passed seeds 0 to 116. In seed 117, one site moved a directory of
 mode 750 out of a private one, while another ran `chmod 755` on it. Each call removes one barrier on purpose, and both orders give that result on a local
-disk, so the oracle now adds openings up.
+disk, so the oracle now adds openings up. That version passed seeds 0 to 11 and 100 to 169.
 
 A wrong guess cost some time: the first tests showed no restriction at two of three sites. The test helper had waited 4 s for a merge, and
 a stream whose request a partition has dropped continues only after 10 s.

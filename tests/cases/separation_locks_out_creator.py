@@ -23,7 +23,7 @@ def check_access(work_directory: Path) -> Result:
     run_script("austin", 1001, "mkdir tmp && echo 1 > tmp/one" + ("" if IS_CONTROL else " && chgrp 1001 tmp"))
     run_command(BINARY, "sync", cluster.get_mount("austin"), "--to", "bengaluru")
     cluster.run_dev("partition", "austin")
-    run_script("munich", 1002, "until test -e tmp/one; do sleep 0.2; done; sleep 1")
+    run_script("munich", 1002, "until ls tmp*/one; do sleep 0.2; done; sleep 1")
     run_script("austin", 1001, "mv tmp run-1" + (" && chgrp 1001 run-1" if IS_CONTROL else ""))
     cluster.run_dev("heal")
     cluster.sync_sites()

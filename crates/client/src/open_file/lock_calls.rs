@@ -57,11 +57,14 @@ impl Buffer {
 
     /// Edits that were made under a lock must not be committed after its release, so they are saved now or never. The release
     /// also tells the next holder that the edits of other files are saved. Under a delegation, the next holder is on this client
-    /// and shares its mappings, so their stores are left to the return.
+    /// and shares its mappings, so their stores are committed soon after, or by the return.
     pub async fn commit_or_fence(self: &Rc<Self>, client: &Client) -> Result<(), Error> {
         let group = self.get_locks();
         let commit = async || {
             let collects_stores = !group.has_unstored_locks();
+            if !collects_stores {
+                client.schedule_store_commit();
+            }
             for buffer in group.list_buffers() {
                 buffer.save_edits(client, collects_stores).await?;
             }

@@ -12,11 +12,11 @@ use futures_util::FutureExt;
 use pandofs_protocol::{Call, FileReference, FileReport, LockWait};
 use tokio::sync::oneshot;
 
-use super::File;
 use super::acquisition::Caller;
 use super::buffer::{Activity, Buffer};
 use super::lock_table::LockGroup;
 use super::state::{HandleId, Mover};
+use super::{File, Level};
 use crate::error::expect_reply;
 use crate::rpc::connection::CALL_TIMEOUT;
 use crate::{Error, FileLock, Inode, LockOwner, LockRange, NamespaceError};
@@ -288,6 +288,10 @@ impl Buffer {
         self.regain_lock_authority(caller).await;
         if !self.change_locks(&caller.client, false, |locks| locks.insert_lock(lock)).await? {
             return Ok(false);
+        }
+        // The pages of an evicted buffer would accept stores without the delegation.
+        if self.get_level() < Level::Map && self.may_have_stores() {
+            let _guards = (self.lock_inodes().await, self.suspend_and_drop_pages().await);
         }
         // What was read under an earlier lock must stay valid, so only a first lock leaves the branch.
         self.update_attributes(caller, held.0.is_empty().then_some(Mover::FirstLock(handle))).await?;

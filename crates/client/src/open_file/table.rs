@@ -40,6 +40,7 @@ pub(crate) struct OpenFiles {
     pub(super) transaction_slot: RefCell<Weak<()>>,
     /// Notified when a transaction or a probe ends or stalls, and when edits are discarded.
     pub(super) commits_changed: Notify,
+    pub(super) is_store_commit_scheduled: Cell<bool>,
     /// Set once any handle has had a page cache.
     pub(super) uses_page_caches: Cell<bool>,
     pub(super) is_same_process: OnceCell<ProcessComparison>,
@@ -64,6 +65,7 @@ impl OpenFiles {
             open_finished: Notify::new(),
             transaction_slot: RefCell::default(),
             commits_changed: Notify::new(),
+            is_store_commit_scheduled: Cell::new(false),
             uses_page_caches: Cell::new(false),
             is_same_process: OnceCell::new(),
             sessions: RefCell::default(),

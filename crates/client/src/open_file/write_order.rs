@@ -256,8 +256,25 @@ impl Client {
     fn list_mapped_buffers(&self) -> Vec<Rc<Buffer>> {
         let table = &self.shared.open_files;
         let mut mapped = table.list_members(&table.mappable_ids, Buffer::is_mappable);
-        mapped.retain(|buffer| buffer.get_level() == Level::Map);
+        // The pages of an evicted buffer are dropped in the background.
+        mapped.retain(|buffer| buffer.get_level() == Level::Map || buffer.may_have_stores());
         mapped
+    }
+
+    /// Bounds the time in which an eviction can undo the stores that were made under a released lock.
+    pub(super) fn schedule_store_commit(&self) {
+        let has_stores = self.list_mapped_buffers().iter().any(|buffer| buffer.may_have_stores());
+        if !has_stores || self.shared.open_files.is_store_commit_scheduled.replace(true) {
+            return;
+        }
+        let client = self.with_thread(ThreadId::UNKNOWN);
+        self.get_runtime().spawn(async move {
+            client.get_runtime().sleep(client.get_timeouts().store_commit_delay).await;
+            client.shared.open_files.is_store_commit_scheduled.set(false);
+            if let Err(error) = client.wait_for_barrier(Barrier::for_change(None)).await {
+                tracing::warn!(%error, "a background commit of stores failed");
+            }
+        });
     }
 
     /// A truncation that waits for data blocks the write-backs of its file, and this user can have made those stores.

@@ -130,6 +130,21 @@ fn a_mapping_that_is_used_after_its_close_is_not_evicted_as_idle() {
 }
 
 #[test]
+fn the_stores_under_a_released_lock_outlast_an_eviction() {
+    run_test(3, async |fixture| {
+        let ((process, client), other) = (fixture.create_pausable_client(), fixture.create_client(AUSTIN));
+        other.write_file(b"f", b"0").await.unwrap();
+        let mapping = map_file(&client).await;
+        mapping.file.try_lock(LOCK).await.unwrap();
+        mapping.store_byte(0, b'1').await.unwrap();
+        mapping.file.release_owner(LOCK.owner).await.unwrap();
+        fixture.sleep(SECOND).await;
+        process.pause();
+        assert_eq!(other.read_file(b"f").await.unwrap(), "1");
+    });
+}
+
+#[test]
 fn an_evicted_mapping_is_fenced_only_if_it_has_unsaved_stores_and_the_file_has_changed() {
     for (has_store, has_changed) in [(true, true), (true, false), (false, true)] {
         run_test(4, async |fixture| {

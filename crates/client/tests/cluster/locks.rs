@@ -206,27 +206,35 @@ fn a_release_that_overtakes_a_truncation_fences_no_handle() {
 
 #[test]
 fn a_commit_that_names_a_released_holder_keeps_the_next_lock() {
-    run_test(3, async |fixture| {
-        let [contender] = fixture.open_from_clients().await;
-        let client = fixture.create_client(AUSTIN);
-        let holder = open_path(&client, "f", OpenOptions::READ).await;
-        let writer = open_path(&client, "f", OpenOptions::WRITE).await;
-        holder.try_lock(SHARED).await.unwrap();
-        writer.write_at(0, b"1").await.unwrap();
-        let mut commit = pin!(holder.sync());
-        fixture.start_delayed_call(commit.as_mut()).await;
-        // A release does not wait for the commit of abandoned edits.
-        writer.abandon_edits();
-        drop(writer);
-        holder.release_owner(OWNER).await.unwrap();
-        holder.try_lock(SHARED).await.unwrap();
+    // The commit races the release, and takes effect if it wins.
+    let refusal_count = Cell::new(0);
+    for seed in 0..16 {
+        run_test(seed, async |fixture| {
+            let [contender] = fixture.open_from_clients().await;
+            let client = fixture.create_client(AUSTIN);
+            let holder = open_path(&client, "f", OpenOptions::READ).await;
+            let writer = open_path(&client, "f", OpenOptions::WRITE).await;
+            holder.try_lock(SHARED).await.unwrap();
+            writer.write_at(0, b"1").await.unwrap();
+            let mut commit = pin!(holder.sync());
+            fixture.start_delayed_call(commit.as_mut()).await;
+            // A release does not wait for the commit of abandoned edits.
+            writer.abandon_edits();
+            drop(writer);
+            holder.release_owner(OWNER).await.unwrap();
+            holder.try_lock(SHARED).await.unwrap();
 
-        let result = commit.await;
-        fixture.sleep(LOCK_LEASE * 2).await;
-        assert_eq!(contender.try_lock(EXCLUSIVE).await, Err(Error::Locked));
-        assert_ne!(result, LOCKS_LOST);
-        assert_eq!(read_whole_file(&holder).await, "0");
-    });
+            let locked_content = fixture.create_client(AUSTIN).read_file(b"f").await.unwrap();
+            let result = commit.await;
+            fixture.sleep(LOCK_LEASE * 2).await;
+            assert_eq!(contender.try_lock(EXCLUSIVE).await, Err(Error::Locked));
+            assert_ne!(result, LOCKS_LOST);
+            assert_eq!(read_whole_file(&holder).await, locked_content);
+            assert_eq!(fixture.create_client(AUSTIN).read_file(b"f").await.unwrap(), locked_content);
+            refusal_count.update(|count| count + usize::from(locked_content == "0"));
+        });
+    }
+    assert!(refusal_count.get() > 0, "no release has overtaken its commit");
 }
 
 #[test]
@@ -431,7 +439,7 @@ fn a_paused_client_grants_no_lock_from_a_delegation_that_it_has_lost() {
 
 #[test]
 fn delegations_exclude_other_clients_while_nodes_restart() {
-    for seed in 0..8 {
+    for seed in 0..16 {
         run_test(seed, async |fixture| {
             let [other] = fixture.open_from_clients().await;
             let file = fixture.open_claimed_file(&fixture.create_client(AUSTIN)).await;

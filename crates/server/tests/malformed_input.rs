@@ -167,7 +167,7 @@ fn create_mutation(runtime: &dyn Runtime, samples: &[Sample]) -> Sample {
     }
     // Most mutations do not decode. Preferring those that do reaches the code behind the decoder.
     let (mut mutated, mut attempt_count) = (Vec::new(), 0);
-    let attempt_limit = if sample.service == Service::Namespace { 1 << draw_index(runtime, 6) } else { 1 };
+    let attempt_limit = if sample.service == Service::Namespace { 1 << draw_index(runtime, 8) } else { 1 };
     while attempt_count < attempt_limit && decode::<Envelope<Request>>(&mutated).is_err() {
         mutated.clone_from(&payload);
         for _ in 0..=draw_index(runtime, 4) / 3 {

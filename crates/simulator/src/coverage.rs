@@ -6,7 +6,6 @@ pub const PROBES: &[(&str, u64)] = &[
     ("chunks.outdated_placement_refused", 200),
     ("client.cache_hit", 200),
     ("client.commit_outdated", 5000),
-    ("client.commit_rebased", 200),
     ("client.files_committed_together", 5000),
     ("client.lease_overtaken", 200),
     ("client.listing_fetched_for_absent_names", 200),

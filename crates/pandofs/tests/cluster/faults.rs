@@ -271,9 +271,14 @@ fn an_old_disk_and_a_stale_peer_wait_until_the_third_node_returns_or_its_loss_is
     wait_for_verdict("degraded");
     cluster.assert_failure("node accept-loss --cluster DIR austin-2", 1, "no shard waits");
     control_nodes("start", &[2]);
-    wait_for_verdict("healthy");
+    wait_until("austin-2 has copied its shards", || {
+        cluster.query_json("status")["sites"][0]["nodes"].as_array().unwrap().iter().all(|node| node["state"] == "up")
+    });
     control_nodes("kill", &[0]);
-    assert_eq!(cluster.assert_converged()[Path::new("file")].content.as_deref(), Some(&b"kept"[..]));
+    // The site has lost a commit, so it only serves reads.
+    assert_eq!(fs::read(&path).unwrap(), b"kept");
+    assert_eq!(fs::create_dir(path.with_file_name("new")).unwrap_err().kind(), std::io::ErrorKind::ReadOnlyFilesystem);
+    assert_eq!(cluster.query_json("status")["sites"][0]["restored_sites"][0], "austin");
 }
 
 #[test]

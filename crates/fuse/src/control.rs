@@ -10,14 +10,13 @@ use std::fs::File;
 use std::io;
 use std::os::fd::AsRawFd;
 use std::os::unix::ffi::OsStrExt;
-use std::path::Path;
 use std::rc::Rc;
 use std::time::Duration;
 
 use bytes::Bytes;
 use fuser::{Errno, FileHandle};
 use futures_util::future::try_join;
-use pandofs_admin::{AdminClient, CloneReport, IncompleteFile};
+use pandofs_admin::{AdminClient, CopyReport, IncompleteFile, Tag, TagError};
 use pandofs_client::{ChangeToken, Conflict, Inode};
 use pandofs_progress::{SyncError, format_site_name, get_site_names, get_site_position, wait_for_replication};
 use pandofs_runtime::codec::{decode, encode};
@@ -29,7 +28,7 @@ use serde::{Deserialize, Serialize};
 use crate::context::Context;
 use crate::directories::OpenDirectory;
 use crate::errno::Failure;
-use crate::{SnapshotCommand, SnapshotFailure, SnapshotOutput};
+use crate::{SnapshotCommand, SnapshotFailure, SnapshotOutput, TagRequest};
 
 /// An `ioctl` number has 14 bits for the size of its argument.
 const BUFFER_BYTES: usize = 16_000;
@@ -50,8 +49,9 @@ enum Command {
     ListIncompleteFiles,
     OpenLastCompleteVersion { name: Bytes },
     ReadOpenedVersion { offset: u64 },
-    CloneTree { source: Bytes, target: Bytes },
+    CloneTree { source: Vec<Bytes>, target: Vec<Bytes> },
     Snapshot(SnapshotCommand),
+    Tag(TagRequest),
 }
 
 /// A file whose data the mount's site does not hold in full.
@@ -138,10 +138,13 @@ impl MountControl {
         self.run_command(&Command::ReadOpenedVersion { offset })
     }
 
-    /// Both paths are relative to the directory, and lead through no symbolic link. The inner error has ended the whole clone.
-    pub fn clone_tree(&self, source: &Path, target: &Path) -> io::Result<Result<CloneReport, String>> {
-        let [source, target] = [source, target].map(|path| Bytes::copy_from_slice(path.as_os_str().as_bytes()));
+    /// The inner error has ended the whole clone.
+    pub fn clone_tree(&self, source: Vec<Bytes>, target: Vec<Bytes>) -> io::Result<Result<CopyReport, String>> {
         self.run_command(&Command::CloneTree { source, target })
+    }
+
+    pub fn run_tag_request(&self, request: TagRequest) -> io::Result<Result<Vec<Tag>, TagError>> {
+        self.run_command(&Command::Tag(request))
     }
 
     pub fn run_snapshot_command(
@@ -212,21 +215,14 @@ impl Context {
             Command::GetChangeToken { name } => {
                 encode(&ChangeToken::from(self.client.lookup(directory?.inode, &name).await?))
             }
-            Command::RemoveUnchangedFile { .. } | Command::CloneTree { .. } if self.mount.flags.is_read_only => {
-                return Err(Errno::EROFS.into());
-            }
+            Command::RemoveUnchangedFile { .. } if self.mount.flags.is_read_only => return Err(Errno::EROFS.into()),
             Command::RemoveUnchangedFile { name, expected } => {
                 encode(&self.client.remove_unchanged_file(directory?.inode, &name, expected).await?)
             }
             Command::CloneTree { source, target } => {
-                self.client.sync_earlier_edits().await?;
-                encode(
-                    &AdminClient::new(&self.client)
-                        .clone_path(directory?.inode, &source, &target)
-                        .await
-                        .map_err(|error| error.to_string()),
-                )
+                encode(&Box::pin(self.clone_tree(directory?.inode, &source, &target)).await)
             }
+            Command::Tag(request) => encode(&Box::pin(self.run_tag_request(directory?.inode, request)).await),
             Command::ListIncompleteFiles => encode(&self.list_incomplete_files(directory?.inode).await?),
             Command::OpenLastCompleteVersion { name } => {
                 encode(&self.open_last_complete_version(directory?, &name).await?)

@@ -54,7 +54,7 @@ pub(crate) fn to_file_attr(attributes: &Attributes) -> FileAttr {
         ctime: to_system_time(attributes.ctime),
         crtime: SystemTime::UNIX_EPOCH,
         kind: to_file_type(attributes.kind),
-        perm: attributes.mode,
+        perm: attributes.mode & pandofs_protocol::mode_bits::ALL,
         nlink: attributes.link_count,
         uid: attributes.uid,
         gid: attributes.gid,

@@ -12,6 +12,7 @@ mod collision_positions;
 mod context;
 mod control;
 mod convert;
+mod copies;
 mod credentials;
 mod directories;
 mod entries;
@@ -47,5 +48,6 @@ mod working_directories;
 mod xattrs;
 
 pub use control::{IncompleteEntry, LastCompleteVersion, MountControl, ReplicationError, SubtreeConflicts};
+pub use copies::TagRequest;
 pub use mount::{MountFlags, serve_mount};
 pub use snapshots::{SnapshotCommand, SnapshotFailure, SnapshotOutput};

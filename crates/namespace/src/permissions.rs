@@ -1,8 +1,9 @@
 //! POSIX permission rules, with the choices of Linux where POSIX leaves one.
 
-use pandofs_crdt::{AttributeUpdate, FileKind, FileTime, Ownership};
+use pandofs_crdt::{AttributeUpdate, FileKind, FileTime, Location, Ownership};
 use pandofs_protocol::{
-    AccessMask, AttributeChanges, Capability, Credentials, Error, HandleAccess, HolderId, Inode, TimeUpdate, mode_bits,
+    AccessMask, AttributeChanges, Capability, Credentials, Error, HandleAccess, HolderId, Inode, TAG_DIRECTORY_NAME,
+    TimeUpdate, mode_bits,
 };
 use pandofs_store::StoreError;
 use pandofs_transport::Role;
@@ -12,6 +13,7 @@ const SET_GID: u32 = mode_bits::SET_GID as u32;
 const STICKY: u32 = mode_bits::STICKY as u32;
 const GROUP_EXECUTE: u32 = mode_bits::GROUP_EXECUTE as u32;
 const ALL_MODE_BITS: u32 = mode_bits::ALL as u32;
+const IMMUTABLE: u32 = mode_bits::IMMUTABLE as u32;
 
 /// The effective user of a call.
 pub(crate) struct User {
@@ -103,7 +105,22 @@ impl User {
         self.credentials.has_owner_rights(ownership.uid)
     }
 
+    /// Fails if `ownership` is that of an inode in a tag.
+    pub fn check_mutable(&self, ownership: Ownership) -> Result<(), Error> {
+        if self.credentials.is_immutable(ownership) { Err(Error::Immutable) } else { Ok(()) }
+    }
+
+    /// The ownership of the directory `location`, if it is `/.tags`, which any user can create for the first tag.
+    pub fn find_tag_directory_ownership(&self, location: &Location) -> Option<Ownership> {
+        let is_tag_directory = location.parent == Inode::ROOT && location.name == TAG_DIRECTORY_NAME;
+        let ownership = Ownership { uid: 0, gid: 0, mode: IMMUTABLE | STICKY | 0o777 };
+        (is_tag_directory && self.credentials.can_change_tags).then_some(ownership)
+    }
+
     pub fn check_access(&self, ownership: Ownership, kind: FileKind, mask: AccessMask) -> Result<(), Error> {
+        if mask.0 & AccessMask::WRITE.0 != 0 {
+            self.check_mutable(ownership)?;
+        }
         if self.credentials.has_access(ownership, kind, mask) { Ok(()) } else { Err(Error::AccessDenied) }
     }
 
@@ -120,6 +137,9 @@ impl User {
     /// For such a file, the token of `inode`, which the call names, proves the open.
     pub fn check_handle_access(&self, inode: Inode, ownership: Ownership, mask: AccessMask) -> Result<(), Error> {
         let mask = if mask == AccessMask::NONE { AccessMask::READ } else { mask };
+        if mask.0 & AccessMask::WRITE.0 != 0 {
+            self.check_mutable(ownership)?;
+        }
         if self.is_root_trusted || ownership.uid != 0 || self.get_handle_access(inode) >= mask.into() {
             return Ok(());
         }
@@ -128,6 +148,7 @@ impl User {
 
     /// The rule of `fs.protected_hardlinks`, from which the kernel exempts root even if it is squashed.
     pub fn check_link_source(&self, ownership: Ownership, kind: FileKind) -> Result<(), Error> {
+        self.check_mutable(ownership)?;
         let is_safe = kind == FileKind::Regular
             && self.credentials.clear_set_id_bits(ownership) == ownership.mode
             && self.check_access(ownership, kind, AccessMask::READ_WRITE).is_ok();
@@ -160,7 +181,7 @@ impl User {
             }
             _ => mode,
         };
-        Ownership { uid: self.credentials.uid, gid, mode }
+        Ownership { uid: self.credentials.uid, gid, mode: mode | directory.mode & IMMUTABLE }
     }
 
     /// The ownership of a file after this user wrote to it, if that differs.
@@ -177,6 +198,7 @@ impl User {
         changes: &AttributeChanges,
         now: FileTime,
     ) -> Result<AttributeUpdate, Error> {
+        self.check_mutable(current)?;
         if !self.has_owner_rights(current) {
             for update in [changes.atime, changes.mtime].into_iter().flatten() {
                 match update {
@@ -233,7 +255,7 @@ impl User {
         if is_chown && mode != current.mode && !self.has_owner_rights(current) {
             return Err(Error::NotPermitted);
         }
-        Ok(Ownership { uid, gid, mode })
+        Ok(Ownership { uid, gid, mode: mode | current.mode & IMMUTABLE })
     }
 }
 

@@ -58,6 +58,7 @@ pub(crate) fn authorize_xattr_change(
 ) -> Result<AttributeUpdate, Error> {
     let ownership = attributes.ownership.get_value();
     let namespace = parse_namespace(name)?;
+    user.check_mutable(ownership)?;
     let is_permitted = match (namespace, kind) {
         (XattrNamespace::User, FileKind::Regular) => true,
         (XattrNamespace::User, FileKind::Directory) => {

@@ -8,6 +8,7 @@ mod mount_helper;
 mod mounted_path;
 mod output;
 mod progress;
+mod tree_path;
 
 use std::io;
 use std::process::ExitCode;

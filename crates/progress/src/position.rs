@@ -247,8 +247,16 @@ pub(crate) async fn get_reported_position(
     site: SiteId,
     timeout: Duration,
 ) -> Result<SitePosition, SyncError> {
-    let reply = send_request(router, reporter, ShardId::TOPOLOGY, &ProgressRequest::GetPositions, timeout).await?;
-    Ok(reply.positions.get(site.to_index()).cloned().unwrap_or_default())
+    Ok(list_reported_positions(router, reporter, timeout).await?.get(site.to_index()).cloned().unwrap_or_default())
+}
+
+/// The position of each site by its index, as `reporter` has last heard it.
+pub async fn list_reported_positions(
+    router: &Rc<ShardRouter>,
+    reporter: SiteId,
+    timeout: Duration,
+) -> Result<Vec<SitePosition>, SyncError> {
+    Ok(send_request(router, reporter, ShardId::TOPOLOGY, &ProgressRequest::GetPositions, timeout).await?.positions)
 }
 
 /// What `site` retains in case `origin` is lost. Its timestamps are retained from the first request of a retirement on.

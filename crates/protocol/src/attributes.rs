@@ -15,7 +15,10 @@ pub mod mode_bits {
     pub const STICKY: u16 = 0o1000;
     pub const GROUP_EXECUTE: u16 = 0o010;
     pub const ANY_EXECUTE: u16 = 0o111;
+    /// Those that `chmod` sets.
     pub const ALL: u16 = 0o7777;
+    /// Marks `/.tags` and everything in it. Only a user who [can change tags](crate::Credentials::can_change_tags) changes such an inode.
+    pub const IMMUTABLE: u16 = 0o10000;
 }
 
 /// A set of permissions, with the bits of `R_OK`, `W_OK` and `X_OK`.
@@ -81,6 +84,10 @@ impl Attributes {
         }
     }
 
+    pub fn is_immutable(&self) -> bool {
+        self.mode & mode_bits::IMMUTABLE != 0
+    }
+
     pub fn get_ownership(&self) -> Ownership {
         Ownership { uid: self.uid, gid: self.gid, mode: self.mode.into() }
     }
@@ -123,7 +130,7 @@ impl AttributeChanges {
     /// The changes that give a copy the ownership `source`, of which `cp -a` makes the first that is permitted: the owner and the
     /// group, only the group, or neither. The last two clear the set-id bits.
     pub fn list_preserving_changes(source: Ownership) -> [Self; 3] {
-        let (uid, gid, mode) = (Some(source.uid), Some(source.gid), source.mode as u16);
+        let (uid, gid, mode) = (Some(source.uid), Some(source.gid), source.mode as u16 & mode_bits::ALL);
         let plain = Self { mode: Some(mode & !(mode_bits::SET_UID | mode_bits::SET_GID)), ..Self::default() };
         [Self { uid, gid, mode: Some(mode), ..plain }, Self { gid, ..plain }, plain]
     }

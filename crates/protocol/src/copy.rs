@@ -10,6 +10,9 @@ pub const MAX_BATCH_FILE_COUNT: usize = 256;
 /// A batch ends with the file at which its manifests and extended attributes exceed this size.
 pub const BATCH_BYTES: usize = 512 << 10;
 
+/// The directory in the root that holds the tags.
+pub const TAG_DIRECTORY_NAME: &str = ".tags";
+
 /// Names and values of extended attributes.
 pub type Xattrs = Vec<(Bytes, Bytes)>;
 

@@ -51,13 +51,16 @@ pub struct Credentials {
     pub groups: Vec<u32>,
     /// If `None`, root has all capabilities and other users have none.
     pub capabilities: Option<Box<Capabilities>>,
+    /// Set only by the procedures that create and delete tags. It lifts [`mode_bits::IMMUTABLE`], and gives the owner of such an
+    /// inode all permissions.
+    pub can_change_tags: bool,
 }
 
 impl Credentials {
     pub const ROOT: Self = Self::new(0, 0, Vec::new());
 
     pub const fn new(uid: u32, gid: u32, groups: Vec<u32>) -> Self {
-        Self { uid, gid, groups, capabilities: None }
+        Self { uid, gid, groups, capabilities: None, can_change_tags: false }
     }
 
     pub fn is_root(&self) -> bool {
@@ -70,7 +73,7 @@ impl Credentials {
 
     /// Maps id 0 to 65534. Root loses its capabilities, and those of other users cease to apply to id 0.
     pub fn squash_root(&mut self) {
-        let Self { uid, gid, groups, capabilities } = self;
+        let Self { uid, gid, groups, capabilities, .. } = self;
         capabilities.take_if(|_| *uid == 0);
         [uid, gid].into_iter().chain(groups).filter(|id| **id == 0).for_each(|id| *id = NOBODY);
         if let Some(capabilities) = capabilities {
@@ -103,8 +106,18 @@ impl Credentials {
             || [current, new].into_iter().all(|ownership| self.has_capability_over(Capability::Chown, ownership))
     }
 
+    /// Whether an inode with `ownership` is in a tag, and this user cannot change tags.
+    pub fn is_immutable(&self, ownership: Ownership) -> bool {
+        ownership.mode & u32::from(mode_bits::IMMUTABLE) != 0 && !self.can_change_tags
+    }
+
     pub fn has_access(&self, ownership: Ownership, kind: FileKind, mask: AccessMask) -> bool {
         let Ownership { uid, gid, mode } = ownership;
+        if self.is_immutable(ownership) && mask.0 & AccessMask::WRITE.0 != 0 {
+            return false;
+        } else if self.can_change_tags && mode & u32::from(mode_bits::IMMUTABLE) != 0 && self.uid == uid {
+            return true;
+        }
         let is_within = |granted: u32| u32::from(mask.0) & !(granted & 0o7) == 0;
         let is_directory = kind == FileKind::Directory;
         let is_executable = is_directory || mode & u32::from(mode_bits::ANY_EXECUTE) != 0;

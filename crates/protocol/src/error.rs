@@ -86,6 +86,8 @@ pub enum Error {
     FlushPending,
     #[error("the site was restored from a backup, and the inode number of the handle now belongs to another file")]
     InodeReused,
+    #[error("the file or directory is part of a tag, which is immutable")]
+    Immutable,
     #[error("the cluster already has {} manual snapshots", crate::MAX_MANUAL_SNAPSHOT_COUNT)]
     TooManySnapshots,
 }
@@ -105,7 +107,7 @@ impl Error {
             Self::InvalidName | Self::MoveIntoDescendant | Self::InvalidArgument => libc::EINVAL,
             Self::UnsupportedVersion | Self::InvalidManifest | Self::WrongShard | Self::Inconsistent => libc::EIO,
             Self::OutdatedChunks { .. } | Self::AlreadyRevived | Self::InodeReused => libc::EIO,
-            Self::SiteRefused => libc::EROFS,
+            Self::SiteRefused | Self::Immutable => libc::EROFS,
             Self::RequestExpired => libc::ETIMEDOUT,
             Self::LocksLost | Self::FlushPending => libc::EIO,
             Self::FileChanged => libc::EBUSY,

@@ -1,7 +1,9 @@
 //! Snapshots: their management, reads of their files, and the comparison and restoration of trees.
 
+mod clone;
 mod diff;
 mod restore;
+mod tags;
 mod tree;
 
 use std::time::Duration;
@@ -15,6 +17,7 @@ use pandofs_protocol::{
     SnapshotStatus, SourceFile,
 };
 pub use restore::CopyReport;
+pub use tags::{Tag, TagError, TagRecord, is_valid_tag_name};
 pub use tree::TreeFile;
 
 use crate::AdminClient;
@@ -87,7 +90,16 @@ impl AdminClient {
 
     /// The file of `snapshot` whose path from the root has `names`. It follows no symlink.
     pub async fn resolve_snapshot_path(&self, snapshot: &Snapshot, names: &[Bytes]) -> Result<SnapshotFile, Error> {
-        let mut file = self.fetch_snapshot_file(self.enter_snapshot(snapshot, Inode::ROOT).await?).await?;
+        self.resolve_snapshot_path_below(snapshot, Inode::ROOT, names).await
+    }
+
+    async fn resolve_snapshot_path_below(
+        &self,
+        snapshot: &Snapshot,
+        directory: Inode,
+        names: &[Bytes],
+    ) -> Result<SnapshotFile, Error> {
+        let mut file = self.fetch_snapshot_file(self.enter_snapshot(snapshot, directory).await?).await?;
         for name in names {
             file = self.fetch_snapshot_file(self.look_up_in_snapshot(&file, name.clone()).await?).await?;
         }

@@ -98,10 +98,27 @@ impl AdminClient {
             .await?
             .ok_or(NamespaceError::NotFound)?;
         let (name, existing) = (names.last().cloned().unwrap_or_default(), self.find_tree_file(None, names).await?);
+        self.copy_target(
+            Target { parent: parent.attributes.inode, path: name.clone(), name, source, existing },
+            deletes_others,
+        )
+        .await
+    }
+
+    /// Like [`Self::copy_tree`], but it reports a failure if `parent` has `name`.
+    pub(super) async fn copy_new_tree(
+        &self,
+        source: TreeFile,
+        parent: Inode,
+        name: Bytes,
+    ) -> Result<CopyReport, Error> {
+        self.copy_target(Target { parent, path: name.clone(), name, source, existing: None }, false).await
+    }
+
+    async fn copy_target(&self, top: Target, deletes_others: bool) -> Result<CopyReport, Error> {
         let (report, pending, filled, links, reused_inodes) = Default::default();
         let copy = TreeCopy { client: self, deletes_others, report, pending, filled, links, reused_inodes };
-        copy.copy_entries(vec![Target { parent: parent.attributes.inode, path: name.clone(), name, source, existing }])
-            .await?;
+        copy.copy_entries(vec![top]).await?;
         while let targets = copy.pending.take()
             && !targets.is_empty()
         {
@@ -166,8 +183,11 @@ impl TreeCopy<'_> {
         };
         self.copy_entries(sources.into_iter().map(create_target).collect()).await?;
         let remove_other = async |(name, file): (Bytes, TreeFile)| {
-            self.check_result(&join_path(&target.path, &name), self.remove_tree(parent, name.clone(), file).await)
-                .map(drop)
+            self.check_result(
+                &join_path(&target.path, &name),
+                self.client.remove_tree(parent, name.clone(), file).await,
+            )
+            .map(drop)
         };
         run_concurrently(existing.into_iter().filter(|_| self.deletes_others), FILE_CONCURRENCY, remove_other).await?;
         let depth = target.path.split(|&byte| byte == b'/').filter(|name| !name.is_empty()).count();
@@ -316,16 +336,18 @@ impl TreeCopy<'_> {
 
     async fn remove_existing(&self, target: &Target) -> Result<(), Error> {
         let Some(existing) = target.existing.clone() else { return Ok(()) };
-        self.remove_tree(target.parent, target.name.clone(), existing).await
+        self.client.remove_tree(target.parent, target.name.clone(), existing).await
     }
+}
 
-    async fn remove_tree(&self, parent: Inode, name: Bytes, file: TreeFile) -> Result<(), Error> {
+impl AdminClient {
+    pub(super) async fn remove_tree(&self, parent: Inode, name: Bytes, file: TreeFile) -> Result<(), Error> {
         // Each level is removed after the one below it.
         let mut levels = vec![vec![(parent, name, file)]];
         while let Some(level) = levels.last().filter(|level| !level.is_empty()) {
             let mut next_level = Vec::new();
             for (_, _, directory) in level.iter().filter(|(_, _, file)| file.is_directory()) {
-                let children = self.client.list_children(directory).await?.into_iter();
+                let children = self.list_children(directory).await?.into_iter();
                 next_level.extend(children.map(|(name, file)| (directory.attributes.inode, name, file)));
             }
             levels.push(next_level);
@@ -335,7 +357,7 @@ impl TreeCopy<'_> {
                 true => Call::RemoveDirectory { parent: *parent, name: name.clone(), expected: None },
                 false => Call::Unlink { parent: *parent, name: name.clone() },
             });
-            join_all(calls.map(|call| self.client.send_call(call)))
+            join_all(calls.map(|call| self.send_call(call)))
                 .await
                 .into_iter()
                 .try_for_each(|result| result.map(drop))?;

@@ -38,6 +38,10 @@ pub struct TreeFile {
 }
 
 impl TreeFile {
+    pub(super) fn get_live_inode(&self) -> Option<Inode> {
+        if let FileId::Live(inode) = self.id { Some(inode) } else { None }
+    }
+
     pub(super) fn is_directory(&self) -> bool {
         self.attributes.kind == FileKind::Directory
     }
@@ -75,17 +79,24 @@ impl AdminClient {
                 }
                 return self.read_live_file(inode).await;
             };
-            let file = self.resolve_snapshot_path(snapshot, names).await?;
-            self.complete_file(
-                FileId::Snapshot(file.reference),
-                self.read_snapshot_file(file.reference, AccessMask::READ).await,
-            )
-            .await
+            self.read_snapshot_path(snapshot, Inode::ROOT, names).await
         };
         match find_file.await {
             Err(Error::Namespace(NamespaceError::NotFound | NamespaceError::NotDirectory)) => Ok(None),
             result => result.map(Some),
         }
+    }
+
+    /// The file at `names` below the state of the live `directory` in `snapshot`.
+    pub(super) async fn read_snapshot_path(
+        &self,
+        snapshot: &Snapshot,
+        directory: Inode,
+        names: &[Bytes],
+    ) -> Result<TreeFile, Error> {
+        let reference = self.resolve_snapshot_path_below(snapshot, directory, names).await?.reference;
+        self.complete_file(FileId::Snapshot(reference), self.read_snapshot_file(reference, AccessMask::READ).await)
+            .await
     }
 
     pub(super) async fn read_live_file(&self, inode: Inode) -> Result<TreeFile, Error> {

@@ -4,17 +4,21 @@ use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use futures_util::future::join_all;
-use pandofs_admin::{AdminClient, CloneReport};
+use pandofs_admin::{AdminClient, CopyReport};
 use pandofs_client::{AttributeChanges, Client, Credentials, FileKind, Inode, NamespaceError, XattrMode};
 use pandofs_fsck::check_cluster;
-use pandofs_protocol::{Call, Reply};
+use pandofs_protocol::{Call, Reply, mode_bits};
 
 use crate::fixture::{AUSTIN, MUNICH, get_received_bytes, list_names, run_test};
 
 const MIB: usize = 1 << 20;
 
-async fn clone_path(client: &Client, source: &str, target: &str) -> CloneReport {
-    AdminClient::new(client).clone_path(Inode::ROOT, source.as_bytes(), target.as_bytes()).await.unwrap()
+pub fn split_path(path: &str) -> Vec<Bytes> {
+    path.split('/').map(|name| Bytes::copy_from_slice(name.as_bytes())).collect()
+}
+
+pub async fn clone_path(client: &Client, source: &str, target: &str) -> CopyReport {
+    AdminClient::new(client).clone_tree(Inode::ROOT, &split_path(source), &split_path(target)).await.unwrap()
 }
 
 /// All that `cp -a` preserves, by the path relative to `top`.
@@ -36,7 +40,15 @@ pub async fn describe_tree(client: &Client, top: &str) -> BTreeMap<String, Strin
         for name in client.list_xattrs(inode).await.unwrap() {
             xattrs.push((client.get_xattr(inode, &name).await.unwrap(), name));
         }
-        let description = (file.kind, file.get_ownership(), file.link_count, file.device, file.mtime, xattrs, content);
+        let description = (
+            file.kind,
+            (file.uid, file.gid, file.mode & mode_bits::ALL),
+            file.link_count,
+            file.device,
+            file.mtime,
+            xattrs,
+            content,
+        );
         descriptions.insert(path, format!("{description:?}"));
     }
     descriptions
@@ -68,7 +80,7 @@ fn a_clone_equals_its_source_at_all_sites() {
         }
 
         let report = clone_path(&client, "a", "b").await;
-        assert_eq!((report.file_count, report.directory_count, &report.failures[..]), (607, 3, &[][..]));
+        assert_eq!((report.file_count, &report.failures[..]), (605, &[][..]));
         fixture.cluster.wait_for_replication().await;
         let expected = describe_tree(&client, "a").await;
         for site in [AUSTIN, MUNICH] {
@@ -115,15 +127,15 @@ fn a_clone_gives_its_user_no_further_access() {
             let user = Client::new(router, AUSTIN, Credentials::new(5, 6, Vec::new()));
             let failures = clone_path(&user, "a", "b").await.failures;
             assert_eq!(
-                Vec::from_iter(failures.into_iter().map(|each| each.path)),
-                ["device", "private", "secret", "unsearchable"]
+                Vec::from_iter(failures.into_iter().map(|(path, _)| path)),
+                ["b/device", "b/private", "b/secret", "b/unsearchable"]
             );
             let directory = root.resolve_path(b"b").await.unwrap();
             assert_eq!(list_names(&root, directory).await, ["tool"]);
             let copy = root.lookup(directory, b"tool").await.unwrap();
             assert_eq!((copy.uid, copy.gid, copy.mode), (5, 6, 0o755));
             assert!(root.list_xattrs(copy.inode).await.unwrap().is_empty());
-            assert_eq!(clone_path(&user, "a/tool", "a/copy").await.failures[0].message, "permission denied");
+            assert_eq!(clone_path(&user, "a/tool", "a/copy").await.failures[0].1, "permission denied");
             for inode in hidden.into_iter().filter(|_| !is_root_trusted) {
                 let reply = user.send_call(Call::ReadFiles { inodes: vec![inode] }).await;
                 assert_eq!(reply, Ok(Reply::SourceFiles(vec![Err(NamespaceError::AccessDenied)])));
@@ -133,15 +145,29 @@ fn a_clone_gives_its_user_no_further_access() {
 }
 
 #[test]
-fn a_clone_overwrites_nothing_and_ends_inside_its_source() {
+fn a_clone_overwrites_nothing_and_is_refused_inside_its_source() {
     run_test(4, async |fixture| {
         let client = fixture.create_client(AUSTIN);
         client.create_directories(b"a/d", 0o755).await.unwrap();
         for name in ["f", "g"] {
             client.write_file(name.as_bytes(), name.as_bytes()).await.unwrap();
         }
-        assert_eq!(clone_path(&client, "f", "g").await.failures[0].message, "the name exists");
+        assert_eq!(clone_path(&client, "f", "g").await.failures[0].1, "the name exists");
         assert_eq!(client.read_file(b"g").await.unwrap(), "g");
-        assert_eq!(clone_path(&client, "a", "a/d/copy").await.failures[0].path, "d/copy");
+        let result = AdminClient::new(&client).clone_tree(Inode::ROOT, &split_path("a"), &split_path("a/d/copy")).await;
+        assert_eq!(result.err(), Some(NamespaceError::MoveIntoDescendant.into()));
+    });
+}
+
+#[test]
+fn a_clone_reads_its_source_from_a_snapshot() {
+    run_test(5, async |fixture| {
+        let client = fixture.create_client(AUSTIN);
+        client.create_directories(b"a/d", 0o755).await.unwrap();
+        client.write_file(b"a/d/f", b"old").await.unwrap();
+        AdminClient::new(&client).create_snapshot("first", None).await.unwrap();
+        client.write_file(b"a/d/f", b"new").await.unwrap();
+        assert_eq!(clone_path(&client, "a/.snapshot/first/d", "b").await.file_count, 1);
+        assert_eq!(client.read_file(b"b/f").await.unwrap(), "old");
     });
 }

@@ -9,3 +9,4 @@ mod replaced_versions;
 mod restoration_races;
 mod site_loss;
 mod snapshots;
+mod tags;

@@ -51,7 +51,7 @@ impl MountState {
 }
 
 impl Context {
-    pub(super) fn get_admin_client(&self) -> AdminClient {
+    pub(crate) fn get_admin_client(&self) -> AdminClient {
         AdminClient::new(&self.client)
     }
 

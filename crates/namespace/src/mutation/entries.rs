@@ -46,6 +46,9 @@ impl Mutation<'_, '_> {
 
     pub(super) fn make_directory(&mut self, location: Location, mode: u16) -> CallResult<Attributes> {
         let slot = self.look_up_slot(&location)?;
+        if let Some(ownership) = self.user.find_tag_directory_ownership(&location).filter(|_| slot.entry.is_none()) {
+            return self.insert_directory(location, ownership, Vec::new());
+        }
         slot.check_insertable(self.user)?;
         self.insert_directory(
             location,
@@ -162,6 +165,7 @@ impl Mutation<'_, '_> {
             _ => {}
         }
         source_slot.check_writable(self.user)?;
+        self.user.check_mutable(moved_ownership)?;
         self.user.check_sticky_removal(source_slot.directory, moved_ownership)?;
         match replaced {
             Some(replaced) => self.check_deletable(&target_slot, replaced, moved.is_directory())?,

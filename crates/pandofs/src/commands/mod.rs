@@ -27,6 +27,7 @@ mod site;
 mod snapshot;
 mod status;
 mod sync;
+mod tag;
 mod user_snapshots;
 
 use anyhow::Result;
@@ -49,6 +50,8 @@ pub enum Command {
     Incomplete(incomplete::IncompleteCommand),
     #[command(subcommand)]
     Snapshot(snapshot::SnapshotCommand),
+    #[command(subcommand)]
+    Tag(tag::TagCommand),
     #[command(subcommand)]
     Node(node::NodeCommand),
     #[command(subcommand)]
@@ -78,6 +81,7 @@ impl Command {
             Self::Conflicts(command) => command.run(),
             Self::Incomplete(command) => command.run(),
             Self::Snapshot(command) => command.run(),
+            Self::Tag(command) => command.run(),
             Self::Node(command) => command.run(),
             Self::Site(command) => command.run(),
             Self::Certificate(command) => command.run(),

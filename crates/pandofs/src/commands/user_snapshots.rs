@@ -1,9 +1,7 @@
 //! The commands of `pandofs snapshot` that run on a mount, with the permissions of their user.
 
-use std::fs::File;
 use std::os::unix::ffi::OsStrExt;
-use std::os::unix::fs::MetadataExt;
-use std::path::{Component, Path, PathBuf};
+use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
@@ -12,14 +10,14 @@ use indicatif::HumanBytes;
 use nix::unistd::{Uid, User};
 use pandofs_admin::{CopyReport, TreeChange};
 use pandofs_client::FileTime;
-use pandofs_dev::UsageError;
 use pandofs_fuse::{SnapshotCommand, SnapshotOutput};
 use pandofs_protocol::{MAX_SNAPSHOT_NAME_BYTES, SnapshotKind, SnapshotStatus, validate_snapshot_name};
 use serde::Serialize;
 use serde_json::json;
 
-use crate::mounted_path::{MountedPath, to_path};
+use crate::mounted_path::to_path;
 use crate::output::{escape_path, format_table, format_time, print_json, print_line};
+use crate::tree_path::TreePath;
 
 #[derive(Subcommand)]
 pub enum UserSnapshotCommand {
@@ -112,47 +110,13 @@ fn parse_lifetime(text: &str) -> Result<Lifetime, String> {
         .ok_or("expected a positive integer with the unit s, m, h, d or w, or `never`".into())
 }
 
-/// A path that need not exist, below the highest directory of its mount that the user can open.
-struct TreePath {
-    top: MountedPath,
-    /// Absolute. Only its last component can be a symbolic link.
-    path: PathBuf,
+fn run_command(tree: &TreePath, command: SnapshotCommand) -> Result<SnapshotOutput> {
+    Ok(tree.query_mount(|control| control.run_snapshot_command(command))??)
 }
 
-impl TreePath {
-    fn resolve(argument: &Path) -> Result<Self> {
-        let absolute = std::path::absolute(argument)
-            .map_err(|error| UsageError(format!("PATH {argument:?} is invalid: {error}")))?;
-        let is_directory = absolute.symlink_metadata().is_ok_and(|metadata| metadata.is_dir());
-        let existing = absolute
-            .ancestors()
-            .skip(usize::from(!is_directory))
-            .find(|path| path.is_dir())
-            .context("no ancestor is accessible")?;
-        let (directory, rest) = (existing.canonicalize()?, absolute.strip_prefix(existing)?);
-        if rest.components().any(|component| component == Component::ParentDir) {
-            return Err(UsageError(format!("PATH {argument:?} has `..` after a directory that does not exist")).into());
-        }
-        let device = directory.metadata()?.dev();
-        let ancestors =
-            directory.ancestors().take_while(|path| path.metadata().is_ok_and(|metadata| metadata.dev() == device));
-        let top = ancestors.filter(|path| File::open(path).is_ok()).last().unwrap_or(&directory);
-        let (mut top, path) = (MountedPath::open(top)?, PathBuf::from_iter(directory.iter().chain(rest)));
-        // Errors name the argument.
-        top.path.clone_from(&path);
-        Ok(Self { top, path })
-    }
-
-    fn list_names<T: From<Vec<u8>>>(&self, path: &Path) -> Result<Vec<T>> {
-        let relative = path.strip_prefix(&self.top.directory);
-        let relative =
-            relative.map_err(|_| UsageError(format!("{path:?} is not on the same mount as {:?}", self.path)))?;
-        Ok(relative.iter().map(|name| name.as_bytes().to_vec().into()).collect())
-    }
-
-    fn run_command(&self, command: SnapshotCommand) -> Result<SnapshotOutput> {
-        Ok(self.top.query_mount(|control| control.run_snapshot_command(command))??)
-    }
+/// The name of the user, or else the number.
+pub fn format_user(uid: u32) -> String {
+    User::from_uid(Uid::from_raw(uid)).ok().flatten().map_or(uid.to_string(), |user| user.name)
 }
 
 #[derive(Serialize)]
@@ -172,7 +136,6 @@ impl SnapshotRow {
     fn new((SnapshotStatus { snapshot, is_complete, space }, site): (SnapshotStatus, String)) -> Self {
         let definition = snapshot.definition;
         let format_nanoseconds = |time| format_time(FileTime::from_nanoseconds(time));
-        let user = User::from_uid(Uid::from_raw(definition.owner_uid)).ok().flatten();
         Self {
             name: definition.name,
             kind: match definition.kind {
@@ -182,7 +145,7 @@ impl SnapshotRow {
             },
             site,
             time: format_nanoseconds(definition.created_at),
-            owner: user.map_or(definition.owner_uid.to_string(), |user| user.name),
+            owner: format_user(definition.owner_uid),
             expires: definition.expires_at.map(format_nanoseconds),
             is_complete,
             exclusive_bytes: space.map(|space| space.exclusive_bytes),
@@ -193,7 +156,7 @@ impl SnapshotRow {
 
 impl MountArguments {
     fn query_snapshots(&self, command: SnapshotCommand) -> Result<Vec<SnapshotRow>> {
-        let SnapshotOutput::Snapshots(snapshots) = TreePath::resolve(&self.path)?.run_command(command)? else {
+        let SnapshotOutput::Snapshots(snapshots) = run_command(&TreePath::resolve(&self.path)?, command)? else {
             bail!("the mount has not returned snapshots")
         };
         Ok(snapshots.into_iter().map(SnapshotRow::new).collect())
@@ -232,15 +195,15 @@ impl UserSnapshotCommand {
             }
             Self::Diff { path, from, to, json } => {
                 let tree = TreePath::resolve(&path)?;
-                let output = tree.run_command(SnapshotCommand::Diff { path: tree.list_names(&tree.path)?, from, to });
+                let output = run_command(&tree, SnapshotCommand::Diff { path: tree.list_names(&tree)?, from, to });
                 print_output(&tree.path, output.with_context(|| format!("cannot compare {:?}", tree.path))?, json)
             }
             Self::Restore { path, from, to, delete: deletes_others, json } => {
-                let (tree, target_path) =
-                    (TreePath::resolve(&path)?, TreePath::resolve(to.as_ref().unwrap_or(&path))?.path);
-                let (path, target) = (tree.list_names(&tree.path)?, tree.list_names(&target_path)?);
-                let output = tree.run_command(SnapshotCommand::Restore { path, from, target, deletes_others });
-                let parent = target_path.parent().filter(|_| target_path != tree.top.directory).unwrap_or(&target_path);
+                let (tree, target_tree) = (TreePath::resolve(&path)?, TreePath::resolve(to.as_ref().unwrap_or(&path))?);
+                let (path, target) = (tree.list_names(&tree)?, tree.list_names(&target_tree)?);
+                let target_path = &target_tree.path;
+                let output = run_command(&tree, SnapshotCommand::Restore { path, from, target, deletes_others });
+                let parent = target_path.parent().filter(|_| target_path != tree.get_top()).unwrap_or(target_path);
                 print_output(parent, output.with_context(|| format!("cannot restore {:?}", tree.path))?, json)
             }
         }
@@ -257,30 +220,41 @@ fn print_output(base: &Path, output: SnapshotOutput, is_json: bool) -> Result<()
             let paths = Vec::from_iter(unreadable_paths.iter().map(|path| get_path(path)));
             ensure!(paths.is_empty(), "permission denied, so these directories were not compared: {paths:?}");
         }
-        SnapshotOutput::Restored { report: CopyReport { file_count, byte_count, failures }, undo_snapshot } => {
-            if is_json {
-                let failures = Vec::from_iter(
-                    failures
-                        .iter()
-                        .map(|(path, error)| json!({ "path": get_path(path).to_string_lossy(), "error": error })),
-                );
-                print_json(
-                    &json!({ "file_count": file_count, "byte_count": byte_count, "undo_snapshot": undo_snapshot, "failures": failures }),
-                )?;
-            } else {
-                failures.iter().try_for_each(|(path, error)| {
-                    print_line(format!("{}: {error}", escape_path(get_path(path).as_os_str().as_bytes())))
-                })?;
-                let undo_hint = undo_snapshot.map(|name| format!(" The snapshot {name} has the previous state."));
-                print_line(format!(
-                    "Restored {file_count} files with {}.{}",
-                    HumanBytes(byte_count),
-                    undo_hint.unwrap_or_default()
-                ))?;
-            }
-            ensure!(failures.is_empty(), "{} paths were not restored", failures.len());
+        SnapshotOutput::Restored { report, undo_snapshot } => {
+            print_copy_report(base, "Restored", report, undo_snapshot, is_json)?
         }
     }
+    Ok(())
+}
+
+/// The paths of the failures are relative to `base`. `verb` starts the summary. Fails if there is a failure.
+pub fn print_copy_report(
+    base: &Path,
+    verb: &str,
+    CopyReport { file_count, byte_count, failures }: CopyReport,
+    undo_snapshot: Option<String>,
+    is_json: bool,
+) -> Result<()> {
+    let get_path = |relative: &[u8]| PathBuf::from_iter(base.iter().chain(to_path(relative)));
+    if is_json {
+        let failures = Vec::from_iter(
+            failures.iter().map(|(path, error)| json!({ "path": get_path(path).to_string_lossy(), "error": error })),
+        );
+        print_json(
+            &json!({ "file_count": file_count, "byte_count": byte_count, "undo_snapshot": undo_snapshot, "failures": failures }),
+        )?;
+    } else {
+        for (path, error) in &failures {
+            print_line(format!("{}: {error}", escape_path(get_path(path).as_os_str().as_bytes())))?;
+        }
+        let undo_hint = undo_snapshot.map(|name| format!(" The snapshot {name} has the previous state."));
+        print_line(format!(
+            "{verb} {file_count} files with {}.{}",
+            HumanBytes(byte_count),
+            undo_hint.unwrap_or_default()
+        ))?;
+    }
+    ensure!(failures.is_empty(), "{} paths were not {}", failures.len(), verb.to_lowercase());
     Ok(())
 }
 

@@ -53,6 +53,10 @@ pub(crate) fn plan_fallback(
     file: &IncompleteFile,
     facts: &Facts,
 ) -> Planned<Fallback> {
+    // Earlier content at the path of a tag belongs to another tag.
+    if file.attributes.is_immutable() {
+        return Ok(Fallback::default());
+    }
     let mut own = history.list_versions(file.list_own_inodes());
     own.retain(|version| !version.is_live() && version.timestamp != file.version);
     // A conflict copy has lost to a newer version, which is a fallback only if no older one is.

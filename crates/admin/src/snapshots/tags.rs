@@ -1,0 +1,310 @@
+//! Tags: immutable clones in `/.tags`. Ordinary operations create them, so they are identical at all sites.
+//!
+//! | Name in `/.tags` | Content |
+//! |---|---|
+//! | `NAME` | The tree of a tag |
+//! | `.record-INODE` | The [`TagRecord`] of the tag whose top directory is INODE, as JSON. Its owner has created the tag |
+//! | `.incomplete-NUMBER` | A tree that is being created or deleted |
+//!
+//! A tree gets its name by a rename, as the last step. So no site shows a part of it, and it unites with no concurrent tag.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures_util::{StreamExt, TryStreamExt, stream};
+use pandofs_client::{Error, NamespaceError, expect_reply};
+use pandofs_progress::{SITE_QUERY_TIMEOUT, SyncError, format_site_name, list_reported_positions};
+use pandofs_protocol::{
+    Call, Credentials, FileKind, HistoryQuery, HistoryRecord, Inode, PRESENT, Rename, Snapshot, TAG_DIRECTORY_NAME,
+    VersionId, validate_snapshot_name,
+};
+use pandofs_runtime::codec::encode;
+use pandofs_transport::{ShardId, SiteId};
+use serde::{Deserialize, Serialize};
+
+use super::TreeFile;
+use super::tree::{DIRECTORY_CONCURRENCY, join_path};
+use crate::AdminClient;
+
+const INCOMPLETE_PREFIX: &str = ".incomplete-";
+/// That of the snapshot which a creation reads, in case it is interrupted before it deletes it.
+const SNAPSHOT_LIFETIME: Duration = Duration::from_secs(24 * 3600);
+
+/// This is a stored format.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TagRecord {
+    /// The path of the source from the root. Bytes that are not UTF-8 are replaced.
+    pub source: String,
+    /// In nanoseconds since the epoch.
+    pub created_at: u64,
+    /// See [`AdminClient::compute_tag_digest`].
+    pub digest: String,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Tag {
+    pub name: String,
+    pub owner_uid: u32,
+    /// `None` for a tree that is being created or deleted, or whose command was interrupted.
+    pub record: Option<TagRecord>,
+    /// The name of each active site, and whether it is known to hold the tag with all its data.
+    pub sites: Vec<(String, bool)>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error, Serialize, Deserialize)]
+pub enum TagError {
+    #[error("{0:?} is not a valid name for a tag")]
+    InvalidName(String),
+    #[error("there is no tag named {0:?} at this site; `pandofs tag list` shows the names")]
+    UnknownName(String),
+    #[error("a tag named {0:?} already exists")]
+    DuplicateName(String),
+    #[error("only root and the user who created the tag {0:?} may delete it")]
+    NotOwner(String),
+    #[error("the source is not a directory")]
+    NotDirectory,
+    #[error("/{TAG_DIRECTORY_NAME} exists, and was not created by `pandofs tag`; rename it")]
+    DirectoryNameTaken,
+    #[error("cannot read or copy {path:?}: {cause}")]
+    File { path: String, cause: String },
+    #[error("{0:?} is incomplete: it is being created or deleted, or that command was interrupted")]
+    Incomplete(String),
+    #[error("the tag has changed: its digest is {actual}, but was {expected} at its creation")]
+    Changed { actual: String, expected: String },
+    #[error("{0}")]
+    Call(String),
+}
+
+impl From<Error> for TagError {
+    fn from(error: Error) -> Self {
+        Self::Call(error.to_string())
+    }
+}
+
+impl From<SyncError> for TagError {
+    fn from(error: SyncError) -> Self {
+        Self::Call(error.to_string())
+    }
+}
+
+/// The name of a snapshot that does not start with a dot.
+pub fn is_valid_tag_name(name: &str) -> bool {
+    validate_snapshot_name(name).is_ok() && !name.starts_with('.')
+}
+
+fn format_record_name(top: Inode) -> String {
+    format!(".record-{top}")
+}
+
+fn describe_file_error(path: &[u8], cause: String) -> TagError {
+    TagError::File { path: String::from_utf8_lossy(path).into(), cause }
+}
+
+impl AdminClient {
+    /// Creates a tag from the present state of the directory at `source`, which is as for [`Self::clone_tree`]. It leaves
+    /// nothing behind if a file cannot be copied.
+    pub async fn create_tag(&self, name: &str, directory: Inode, source: &[Bytes]) -> Result<Tag, TagError> {
+        is_valid_tag_name(name).then_some(()).ok_or_else(|| TagError::InvalidName(name.into()))?;
+        self.find_source(directory, source, None).await?.is_directory().then_some(()).ok_or(TagError::NotDirectory)?;
+        match self.find_tag(name).await {
+            Err(TagError::UnknownName(_)) => {}
+            result => return result.and(Err(TagError::DuplicateName(name.into()))),
+        }
+        let (client, number) = (self.to_tag_client(), self.get_runtime().generate_random());
+        let tags = client.create_tag_directory().await?;
+        let snapshot = self.create_snapshot(&format!("tag-{number:016x}"), Some(SNAPSHOT_LIFETIME)).await?;
+        let incomplete_name = format!("{INCOMPLETE_PREFIX}{number}");
+        let publish_tree = async {
+            client.fill_tag(&snapshot, (directory, source), tags, &incomplete_name).await?;
+            match client.rename_tag(tags, &incomplete_name, name).await {
+                Err(Error::Namespace(NamespaceError::AlreadyExists)) => Err(TagError::DuplicateName(name.into())),
+                result => Ok(result?),
+            }
+        };
+        let result = publish_tree.await;
+        // The snapshot expires if its deletion fails, and `tag list` shows an incomplete tree.
+        self.delete_snapshot(&snapshot).await.ok();
+        if result.is_err() {
+            client.remove_incomplete_tree(tags, &incomplete_name).await.ok();
+        }
+        result?;
+        self.get_tag(name).await
+    }
+
+    /// Sorted by name.
+    pub async fn list_tags(&self) -> Result<Vec<Tag>, TagError> {
+        let Some(tags) = self.find_tag_directory().await? else { return Ok(Vec::new()) };
+        let mut trees = self.list_directory(tags).await?;
+        trees.retain(|entry| entry.kind == FileKind::Directory);
+        trees.sort_by(|left, right| left.name.cmp(&right.name));
+        let describe_tree = async |name: Bytes| match self.get_tag(&String::from_utf8_lossy(&name)).await {
+            Err(TagError::UnknownName(_)) => Ok(None),
+            result => result.map(Some),
+        };
+        let results = stream::iter(trees).map(|entry| describe_tree(entry.name)).buffered(DIRECTORY_CONCURRENCY);
+        results.try_filter_map(async |tag| Ok(tag)).try_collect().await
+    }
+
+    /// Fails unless this site's tree of the tag has the digest of its creation.
+    pub async fn verify_tag(&self, name: &str) -> Result<Tag, TagError> {
+        let ((_, top), tag) = (self.find_tag(name).await?, self.get_tag(name).await?);
+        let expected = tag.record.as_ref().ok_or_else(|| TagError::Incomplete(name.into()))?.digest.clone();
+        let actual = self.to_tag_client().compute_tag_digest(top).await?;
+        if actual == expected { Ok(tag) } else { Err(TagError::Changed { actual, expected }) }
+    }
+
+    /// Also removes an incomplete tree.
+    pub async fn delete_tag(&self, name: &str) -> Result<Tag, TagError> {
+        let ((tags, top), tag, client) = (self.find_tag(name).await?, self.get_tag(name).await?, self.to_tag_client());
+        if !self.get_credentials().has_owner_rights(tag.owner_uid) {
+            return Err(TagError::NotOwner(name.into()));
+        }
+        let incomplete_name = format!("{INCOMPLETE_PREFIX}{top}");
+        match client.rename_tag(tags, name, &incomplete_name).await {
+            Err(Error::Namespace(NamespaceError::AlreadyExists)) if name == incomplete_name => {}
+            Err(Error::Namespace(NamespaceError::NotPermitted)) => return Err(TagError::NotOwner(name.into())),
+            result => result?,
+        }
+        client.remove_incomplete_tree(tags, &incomplete_name).await?;
+        Ok(tag)
+    }
+
+    fn to_tag_client(&self) -> Self {
+        Self::new(&self.with_credentials(Credentials { can_change_tags: true, ..self.get_credentials().clone() }))
+    }
+
+    async fn find_tag_directory(&self) -> Result<Option<Inode>, TagError> {
+        match self.lookup(Inode::ROOT, TAG_DIRECTORY_NAME.as_bytes()).await {
+            Ok(attributes) if attributes.is_immutable() => Ok(Some(attributes.inode)),
+            Ok(_) => Err(TagError::DirectoryNameTaken),
+            Err(error) if error.is_not_found() => Ok(None),
+            Err(error) => Err(error.into()),
+        }
+    }
+
+    async fn create_tag_directory(&self) -> Result<Inode, TagError> {
+        match self.create_directory(Inode::ROOT, TAG_DIRECTORY_NAME.as_bytes(), 0).await {
+            Ok(_) | Err(Error::Namespace(NamespaceError::AlreadyExists)) => {}
+            Err(error) => return Err(error.into()),
+        }
+        self.find_tag_directory().await?.ok_or(TagError::DirectoryNameTaken)
+    }
+
+    /// The inodes of `/.tags` and of the top directory of the tag.
+    async fn find_tag(&self, name: &str) -> Result<(Inode, Inode), TagError> {
+        let unknown_name = || TagError::UnknownName(name.into());
+        let tags = self.find_tag_directory().await?.ok_or_else(unknown_name)?;
+        match self.lookup(tags, name.as_bytes()).await {
+            Ok(top) if top.kind == FileKind::Directory => Ok((tags, top.inode)),
+            Ok(_) | Err(Error::Namespace(NamespaceError::NotFound | NamespaceError::InvalidName)) => {
+                Err(unknown_name())
+            }
+            Err(error) => Err(error.into()),
+        }
+    }
+
+    async fn get_tag(&self, name: &str) -> Result<Tag, TagError> {
+        let (tags, top) = self.find_tag(name).await?;
+        let record_name = format_record_name(top);
+        let owner_uid = match self.lookup(tags, record_name.as_bytes()).await {
+            Err(error) if error.is_not_found() => self.get_attributes(top).await?.uid,
+            result => result?.uid,
+        };
+        if name.starts_with(INCOMPLETE_PREFIX) {
+            return Ok(Tag { name: name.into(), owner_uid, record: None, sites: Vec::new() });
+        }
+        let record = match self.read_file(format!("{TAG_DIRECTORY_NAME}/{record_name}").as_bytes()).await {
+            Err(error) if error.is_not_found() => None,
+            result => serde_json::from_slice(&result?).ok(),
+        };
+        Ok(Tag { name: name.into(), owner_uid, record, sites: self.list_tag_sites(top).await? })
+    }
+
+    /// See [`Tag::sites`].
+    async fn list_tag_sites(&self, top: Inode) -> Result<Vec<(String, bool)>, TagError> {
+        let call = Call::ReadHistory { shard: ShardId::TOPOLOGY, query: HistoryQuery::Inodes(vec![(top, PRESENT)]) };
+        let records = expect_reply!(self.send_call(call).await?, History)?.records.into_iter();
+        let placements = records.filter_map(|record| match record {
+            HistoryRecord::DirectoryPlacement { timestamp, .. } => Some(timestamp),
+            _ => None,
+        });
+        let VersionId { time, origin, .. } = placements.max().ok_or(Error::UnexpectedReply)?;
+        let positions = list_reported_positions(self.get_router(), self.get_site(), SITE_QUERY_TIMEOUT).await?;
+        let (names, own) = (self.list_site_names().await?, positions.get(self.get_site().to_index()));
+        let is_active = |site| own.is_none_or(|position| position.retirements.get_final_cut(site).is_none());
+        let describe_site = |site: SiteId| {
+            let is_complete = positions.get(site.to_index()).is_some_and(|each| each.complete.get(origin) >= time);
+            (format_site_name(&names, site), site == origin || is_complete)
+        };
+        Ok((0..).map(SiteId).take(names.len()).filter(|&site| is_active(site)).map(describe_site).collect())
+    }
+
+    /// Creates the tree `name` in `tags`, and its record.
+    async fn fill_tag(
+        &self,
+        snapshot: &Snapshot,
+        (directory, source): (Inode, &[Bytes]),
+        tags: Inode,
+        name: &str,
+    ) -> Result<(), TagError> {
+        let tree = self.find_source(directory, source, Some(snapshot)).await?;
+        let report = self.copy_new_tree(tree, tags, Bytes::copy_from_slice(name.as_bytes())).await?;
+        let ancestors = self.get_path(directory).await?.into_iter().map(|component| component.name);
+        let source_path = [&b"/"[..], &Vec::from_iter(ancestors.chain(source.iter().cloned())).join(&b'/')].concat();
+        if let Some((path, cause)) = report.failures.into_iter().next() {
+            return Err(describe_file_error(&[&source_path, &path[name.len()..]].concat(), cause));
+        }
+        let top = self.lookup(tags, name.as_bytes()).await?.inode;
+        let record = TagRecord {
+            source: String::from_utf8_lossy(&source_path).into(),
+            created_at: snapshot.definition.created_at,
+            digest: self.compute_tag_digest(top).await?,
+        };
+        let text = serde_json::to_vec(&record).expect("a record has only strings and numbers");
+        self.create_file(tags, format_record_name(top).as_bytes(), 0o444, &text).await?;
+        Ok(())
+    }
+
+    async fn rename_tag(&self, tags: Inode, name: &str, new_name: &str) -> Result<(), Error> {
+        let rename = Rename { no_replace: true, ..Rename::new((tags, name.as_bytes()), (tags, new_name.as_bytes())) };
+        self.send_call(Call::Rename(rename)).await.map(drop)
+    }
+
+    async fn remove_incomplete_tree(&self, tags: Inode, name: &str) -> Result<(), Error> {
+        let top = self.read_live_file(self.lookup(tags, name.as_bytes()).await?.inode).await?;
+        match self.remove_file(tags, format_record_name(top.attributes.inode).as_bytes()).await {
+            Err(error) if error.is_not_found() => {}
+            result => result?,
+        }
+        self.remove_tree(tags, Bytes::copy_from_slice(name.as_bytes()), top).await
+    }
+
+    /// The BLAKE3 hash of the path, type, owner, group, mode and extended attributes of everything in the tree `top`. For a file
+    /// it also covers the mtime, the link count, and the manifest, which has the hashes of the data. It omits the extended
+    /// attributes that only root can list.
+    async fn compute_tag_digest(&self, top: Inode) -> Result<String, TagError> {
+        let (mut level, mut hashes) = (vec![(Bytes::new(), self.read_live_file(top).await?)], Vec::new());
+        while !level.is_empty() {
+            for (path, file) in &level {
+                let hash = hash_file(path, file);
+                hashes.push(hash.ok_or_else(|| describe_file_error(path, NamespaceError::AccessDenied.to_string()))?);
+            }
+            let list_children = async |(path, directory): (Bytes, TreeFile)| {
+                let children = self.list_children(&directory).await?.into_iter();
+                Ok::<_, Error>(Vec::from_iter(children.map(|(name, file)| (join_path(&path, &name), file))))
+            };
+            let directories = stream::iter(level.into_iter().filter(|(_, file)| file.is_directory()));
+            level = directories.map(list_children).buffer_unordered(DIRECTORY_CONCURRENCY).try_concat().await?;
+        }
+        hashes.sort_unstable();
+        Ok(blake3::hash(hashes.as_flattened()).to_hex().to_string())
+    }
+}
+
+/// `None` if the user may not read `file`.
+fn hash_file(path: &Bytes, file: &TreeFile) -> Option<[u8; 32]> {
+    let ((content, xattrs), attributes) = (file.contents.as_ref()?, file.attributes);
+    let xattrs = Vec::from_iter(xattrs.iter().filter(|(name, _)| !name.starts_with(b"trusted.")));
+    let details = (!file.is_directory()).then_some((attributes.mtime, attributes.link_count, attributes.device));
+    Some(blake3::hash(&encode(&(path, attributes.kind, attributes.get_ownership(), details, content, xattrs))).into())
+}

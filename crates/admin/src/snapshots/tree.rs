@@ -120,6 +120,10 @@ impl AdminClient {
     }
 
     pub async fn list_children(&self, directory: &TreeFile) -> Result<BTreeMap<Bytes, TreeFile>, Error> {
+        // Listing needs only the permission to read, and nodes leave the check of paths to a host whose root is trusted.
+        if let Some(inode) = directory.get_live_inode().filter(|_| directory.contents.is_none()) {
+            self.check_access(inode, AccessMask::EXECUTE).await?;
+        }
         let (mut entries, mut children) = (self.list_child_ids(directory).await?, BTreeMap::new());
         let shards = ShardMap::new(&self.get_router().layout);
         let get_shard = |(_, id): &(Bytes, FileId)| shards.get_home_shard(id.get_inode());

@@ -30,7 +30,8 @@ async fn create_source(fixture: &Fixture) -> AdminClient {
 fn a_tag_is_identical_at_all_sites_and_outlives_its_source() {
     run_test(1, async |fixture| {
         let (user, remote) = (create_source(&fixture).await, AdminClient::new(&fixture.create_client(MUNICH)));
-        run_script(&fixture, &fixture.create_client(AUSTIN), "", "chmod . 755").await;
+        let changes = AttributeChanges { mode: Some(0o755), ..Default::default() };
+        fixture.create_client(AUSTIN).set_attributes(Inode::ROOT, changes).await.unwrap();
         fixture.cluster.wait_for_replication().await;
         let (expected, received_bytes) = (describe_tree(&user, "a").await, get_received_bytes(&fixture).await);
         fixture.cluster.simulation.partition_sites(&[&[AUSTIN], &[MUNICH]]);

@@ -9,10 +9,9 @@ Model testers noted these from reading the code, or saw them once. Each still ha
 | Mounts | A shared `flock` and a read take 1 to 2 s beside an appender, while another mount keeps truncating. Truncations by path hung once in about 20 random runs, before two of their deadlocks were fixed |
 | Locks | An evicted holder's `ftruncate` that races its own unlock succeeds under the next holder's lock, if that has not saved yet. A new `open` on a mount that was paused for 17 s sometimes gives `EIO` |
 | Moves | A learner that is silent for one round may let over four moves run. A move whose only target fills up may restart without end |
-| Upgrades | If 0.1.0 had merged a lost site's save by rename, a retirement after the upgrade emptied the file instead of reverting it, in one run. Probably that release recorded no displacement |
 | Faults | Ten refusals took up to 15.7 s on four overloaded cores, against 12.8 s with the same seed alone |
 | Checkers | No history covers permissions, the loss of a site, or full and corrupt disks |
-| Retirement | The error for an unsaved truncation may name the wrong file after a name clash. Killing the command repeatedly left `NAME.lost-INODE` files, twice in a large run. It can print "reverted" for a file that a user has just overwritten |
+| Retirement | It can print "reverted" for a file that a user has just overwritten |
 | Mounts | The walker's `chown` of a set-id file once raised `IN_ATTRIB` for its hidden name in the root |
 | Disks | A failed append does not advance the tail, so one unwritable sector may block all chunk writes of a node until a restart or compaction |
 | Disks | A full node cannot replace a corrupt record, and the scrub tries again only after 6 hours |

@@ -137,7 +137,7 @@ fn convert_retained_rows(mut table: &Table, site: SiteId, generate_serial: impl 
 mod tests {
     use std::sync::Arc;
 
-    use pandofs_crdt::{Ownership, Timestamp};
+    use pandofs_crdt::{Content, FileChange, Ownership, Release, Stamp, Timestamp, Tombstone};
     use pandofs_runtime::codec::encode;
     use pandofs_runtime_sim::Simulation;
     use pandofs_storage::{Database, MemoryEngine};
@@ -162,6 +162,35 @@ mod tests {
         assert_eq!(touches[0], expected);
         let kinds = Vec::from_iter(touches.iter().map(|touch| touch.kind));
         assert_eq!(kinds, [TouchKind::Unlinked, TouchKind::Overwritten, TouchKind::Purged]);
+    }
+
+    #[test]
+    fn a_file_that_another_site_has_deleted_gets_one_touch() {
+        let database = Database::new(Simulation::new(0).get_runtime(), Arc::new(MemoryEngine::new()));
+        let (table, location) = (database.get_table(ShardId(1)), Location::new(Inode(3), "f"));
+        for origin in [SiteId(1), SiteId(2)] {
+            let [created_at, removed_at] = [4, 5].map(|time| Timestamp { time, origin, sequence: 0 });
+            let create_stamp = |timestamp| Stamp { timestamp, wall_time: FileTime::default() };
+            let (mut record, content) = (FileRecord::default(), Content { data: "m".into(), size: 1 });
+            let (kind, ownership, location) = (FileKind::Regular, Ownership::default(), location.clone());
+            let creation = FileChange::Create { kind, device_number: 0, ownership, location, content };
+            record.apply_change(create_stamp(created_at), &creation);
+            let tombstone =
+                Tombstone { removed_at, link: record.links[0].clone(), observed_versions: vec![created_at] };
+            let unlink = FileChange::Unlink { observed: vec![created_at], tombstone, release: Release::None };
+            record.apply_change(create_stamp(removed_at), &unlink);
+            table.put(RowKey::Tombstone(Inode(origin.0.into())).encode(), encode(&record));
+        }
+        let convert_rows = || convert_tombstones(&table, SiteId(2), &mut ranges::get_tombstone_range()).unwrap();
+        let writes = convert_rows();
+        let [Write::Insert { key, value }] = Vec::from_iter(writes.iter())[..] else { panic!("expected one insert") };
+        let Some((SiteId(1), touches)) = crate::touches::decode_touches(key, value) else { panic!("{key:?}") };
+        let [Touch { inode: Inode(1), time: 5, kind: TouchKind::Unlinked, .. }] = touches[..] else {
+            panic!("{touches:?}")
+        };
+        assert_eq!((&touches[0].location, &touches[0].version.manifest[..]), (&Some(location), &b"m"[..]));
+        table.put(key, value);
+        assert!(convert_rows().is_empty());
     }
 
     #[test]

@@ -38,7 +38,7 @@ mod window;
 
 pub use client::{ChunkClient, ChunkOptions};
 pub use collector::{Collector, NodePoll, PeerLeases, ReferenceBatch, References};
-pub use editor::{ChunkEpochs, FileEditor, SharedEditor, Snapshot};
+pub use editor::{ChunkEpochs, ChunkRun, FileEditor, SharedEditor, Snapshot};
 pub use error::ChunkError;
 pub use lease::LEASE_DELAY;
 pub use manifest::{MAX_FILE_BYTES, MAX_INLINE_BYTES, MAX_MANIFEST_BYTES, Manifest};

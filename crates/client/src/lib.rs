@@ -35,7 +35,7 @@ pub use handle_leases::DirectoryLease;
 pub use namespace::conflicts::Conflict;
 pub use namespace::listing::Listing;
 pub use open_file::{File, OpenOptions};
-pub use pandofs_chunks::{ChunkError, Snapshot};
+pub use pandofs_chunks::{ChunkError, ChunkRun, Snapshot};
 pub use pandofs_protocol::cache::{get_access_key, get_inode_key, get_name_key, get_owner_key};
 pub use pandofs_protocol::{
     AccessMask, AttributeChanges, Attributes, BlockingHolder, Capabilities, Capability, ChangeToken, ConflictKind,

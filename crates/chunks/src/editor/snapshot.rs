@@ -10,7 +10,7 @@ use crate::{ChunkClient, ChunkError, Manifest};
 
 /// A range of a file, which later edits do not change. It copies no data, and protects no chunk from collection.
 pub struct Snapshot {
-    client: Rc<ChunkClient>,
+    pub(super) client: Rc<ChunkClient>,
     base: Manifest,
     spans: Vec<Span>,
     /// The end of the range, or of the file if that is lower.

@@ -30,6 +30,10 @@ enum State {
 pub struct StagedChunk(Mutex<State>);
 
 impl StagedChunk {
+    pub fn from_durable(chunk: ChunkId, epochs: ChunkEpochs) -> Self {
+        Self(Mutex::new(State::Durable(chunk, epochs)))
+    }
+
     pub fn is_uploading(&self) -> bool {
         matches!(*self.0.lock(), State::Uploading(..))
     }

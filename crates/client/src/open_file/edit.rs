@@ -9,7 +9,7 @@ use super::acquisition::Caller;
 use super::buffer::{Activity, ActivityGuard};
 use super::state::{EditKind, EditVerdict, HandleEvent, Linkage, keeps_set_id_bits};
 use super::{APPEND, Barrier, File, Level, WHOLE_FILE};
-use crate::{ChunkError, Credentials, Error};
+use crate::{ChunkError, ChunkRun, Credentials, Error};
 
 /// Other sites fetch data only once a version refers to it, so a large file is committed while it is written.
 const COMMIT_INTERVAL_BYTES: u64 = 64 << 20;
@@ -31,6 +31,11 @@ impl Edit<'_> {
         let (buffer, size) = (&self.file.buffer, self.file.get_size());
         self.apply_change(EditKind::for_write(offset, data), || buffer.editor.stage_write(offset, data))?;
         Ok(offset.unwrap_or(size))
+    }
+
+    /// Writes the bytes of `run` at `offset`, without copying them.
+    pub fn write_chunks(&mut self, offset: u64, run: &ChunkRun) -> Result<(), Error> {
+        self.apply_change(EditKind::Write, || self.file.buffer.editor.stage_chunks(offset, run))
     }
 
     pub fn set_size(&mut self, size: u64) -> Result<(), Error> {

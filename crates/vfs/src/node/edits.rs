@@ -3,8 +3,8 @@
 use std::ops::Range;
 use std::time::Duration;
 
-use pandofs_client::ThreadId;
 use pandofs_client::open_file::{APPEND, Edit, File, Level};
+use pandofs_client::{ChunkRun, ThreadId};
 
 use super::Node;
 use super::write_backs::StaleRange;
@@ -131,6 +131,20 @@ impl Node {
         let result = async { Ok(result?.finish().await?) }.await;
         self.wait_for_unlocked_stale_ranges().await;
         result
+    }
+
+    /// Like a direct write of the bytes of `run`.
+    pub async fn write_chunks(&self, file: &File, thread: u32, offset: u64, run: &ChunkRun) -> Result<(), Error> {
+        let (mut running, range) =
+            (self.register_edit(thread, run.get_length()), offset..offset.saturating_add(run.get_length()));
+        file.set_thread(ThreadId(thread));
+        let mut edit = self.start_edit(file, range.clone(), Level::Write).await?;
+        self.wait_for_running_updates().await;
+        self.drop_range(range.clone()).await;
+        let old_size = file.get_size();
+        edit.write_chunks(offset, run)?;
+        (running.is_growth, running.is_misplaced) = (range.end > old_size, false);
+        Ok(edit.finish().await?)
     }
 
     pub async fn set_size(&self, file: &File, thread: u32, size: u64) -> Result<(), Error> {

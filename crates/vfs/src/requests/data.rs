@@ -6,7 +6,10 @@ use pandofs_client::ThreadId;
 use crate::state::pages::Activity;
 use crate::{Allocation, Caller, Error, HandleId, Vfs, WriteRequest};
 
+/// What a copy holds in memory.
 const COPY_PART_BYTES: u64 = 4 << 20;
+/// What a copy searches at once for chunks that it can share.
+const COPY_WINDOW_BYTES: u64 = 256 << 20;
 
 impl Vfs {
     /// If the request is interrupted, drop the future before the reply: until then its pages count as locked.
@@ -56,7 +59,7 @@ impl Vfs {
         handle.node.write_back(&handle.file, offset, data).await
     }
 
-    /// Copies from one version of `source` (K8). Returns the number of bytes.
+    /// Copies from one version of `source` (K8), and shares its whole chunks. Returns the number of bytes.
     pub async fn copy_range(
         &self,
         caller: &Caller<'_>,
@@ -74,21 +77,41 @@ impl Vfs {
         };
         let length = length.min(source_size.saturating_sub(source_offset));
         let snapshot = source.file.read_snapshot(&(source_offset..source_offset + length))?;
-        let copy_part = async |start: u64, end: u64| {
-            let wait = target.node.start_activity(Activity::SourceWait);
-            let range = source_offset + start..source_offset + end;
-            let data = snapshot.read_padded(&range).await.map_err(pandofs_client::Error::from)?;
-            drop(wait);
-            let (offset, data) = (target_offset + start, data.as_slice());
-            let request = WriteRequest { offset, data, is_direct: true, is_append: false, is_synchronous: false };
-            target.node.write_data(&target.file, caller.thread, request).await
-        };
-        for start in (0..length).step_by(COPY_PART_BYTES as usize) {
-            if let Err(error) = copy_part(start, length.min(start + COPY_PART_BYTES)).await {
-                return if start == 0 { Err(error) } else { Ok(start) };
+        let (mut position, end) = (source_offset, source_offset + length);
+        let get_target_offset = |position: u64| target_offset + (position - source_offset);
+        let copy_bytes = async |position: &mut u64, end: u64| {
+            while *position < end {
+                let range = *position..end.min(*position + COPY_PART_BYTES);
+                let wait = target.node.start_activity(Activity::SourceWait);
+                let data = snapshot.read_padded(&range).await.map_err(pandofs_client::Error::from)?;
+                drop(wait);
+                let (offset, data) = (get_target_offset(range.start), data.as_slice());
+                let request = WriteRequest { offset, data, is_direct: true, is_append: false, is_synchronous: false };
+                target.node.write_data(&target.file, caller.thread, request).await?;
+                *position = range.end;
             }
+            Ok::<_, Error>(())
+        };
+        let copy_windows = async {
+            while position < end {
+                // Aligned windows split no chunk of a file that was written in order.
+                let window = position..end.min((position + 1).next_multiple_of(COPY_WINDOW_BYTES));
+                let wait = target.node.start_activity(Activity::SourceWait);
+                let runs = snapshot.retain_chunk_runs(&window).await.map_err(pandofs_client::Error::from)?;
+                drop(wait);
+                for run in runs {
+                    copy_bytes(&mut position, run.get_range().start).await?;
+                    target.node.write_chunks(&target.file, caller.thread, get_target_offset(position), &run).await?;
+                    position = run.get_range().end;
+                }
+                copy_bytes(&mut position, window.end).await?;
+            }
+            Ok(())
+        };
+        match copy_windows.await {
+            Err(error) if position == source_offset => Err(error),
+            _ => Ok(position - source_offset),
         }
-        Ok(length)
     }
 
     pub async fn allocate_range(

@@ -7,7 +7,7 @@ import json
 import os
 from pathlib import Path
 
-from common import BINARY, MIB, Cluster, Result, run_as_user, run_case, run_command
+from common import BINARY, MIB, Cluster, Result, run_as_user, run_case
 
 OWNER_UID, OTHER_UID = 1001, 1002
 SETUP_SCRIPT = """mkdir -p source/rtl; cd source; head -c 8M /dev/urandom > large; ln large rtl/link; ln -s large symlink

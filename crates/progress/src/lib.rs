@@ -8,7 +8,8 @@ mod wait;
 pub use pandofs_data_sync::{RecoveryPoint, RecoveryWindow};
 pub use position::{
     AuditState, Lag, ProgressReply, ProgressRequest, RetainedBytes, SitePosition, SiteProgress, SyncError,
-    format_site_name, get_recovery_window, get_site_names, get_site_position, get_site_progress, list_reported_positions,
+    format_site_name, get_recovery_window, get_site_names, get_site_position, get_site_progress,
+    list_reported_positions,
 };
 pub use retirement::{
     RetireRequest, Retirement, Retirements, SITE_QUERY_TIMEOUT, confirm_recovery, list_active_sites, retire_sites,

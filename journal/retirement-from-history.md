@@ -15,6 +15,7 @@ local calls wrote by several heuristics. Six cases showed these defects.
 | Which states restrict the access | Those since the content was overwritten or left its path | All retained states: each file that was created with mode 600, as by `rsync`, would return private |
 | A `chmod` that is merged onto a tombstone, which has no history | The purge records the last ownership in a touch | History for tombstones: it doubles the rows of each deletion for a rare race |
 | A `chmod` at another survivor that races the new inode | The new inode is a detached copy of the old one, so the existing rule for conflict copies forwards the change | A second pass after all survivors have merged: an interrupted command would lose the change. Forwarding to another owner's content: the owner of the lost version could then read it by `chgrp` |
+| A writer with unsaved edits | The command takes and returns the delegation before it reports the file, and `Restore` is refused while another client has it | Holding it from the report to the transaction: a paused command would stall writers until its lease ends |
 | `Displaced` rows of formats 2 and 3 | Read as touches until they are released | Converting them: a retirement right after the upgrade races the conversion |
 | A save by rename that 0.1.0 has merged | The first leader derives touches from the tombstones, before it purges any | Nothing helps if 0.1.0 has already purged the tombstone, because it has then freed the data |
 

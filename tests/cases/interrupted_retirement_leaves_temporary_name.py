@@ -45,7 +45,9 @@ def check_retirement(work_directory: Path) -> Result:
         (austin / "saved").rename(path)
     second_run = cluster.run_admin("site retire", "munich", "--timeout", 20, check=False)
     is_synced = cluster.sync_sites(10, check=False)
-    other_names = sorted(set(os.listdir(austin)) - set(names))
+    # The old content of a file whose new data has crossed the link is saved.
+    saved_names = [f"lost+found-munich/{name}" for name in names if (austin / name).stat().st_size > MIB]
+    other_names = sorted({str(each.relative_to(austin)) for each in austin.rglob("*") if each.is_file()} - {*names, *saved_names})
     wrong_reports = [line for line in second_run.stdout.splitlines() if f"/{path.name}.lost-" in line]
     return Result(second_run.returncode == 0 and is_synced and not other_names, f"{other_names=}; {wrong_reports=}")
 

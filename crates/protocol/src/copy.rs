@@ -48,10 +48,11 @@ pub struct FileCopy {
     pub xattrs: Xattrs,
 }
 
-/// Gives a regular file other content in one transaction, without waiting for its writers. Needs root.
+/// Gives a regular file other content in one transaction. Needs root.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Restore {
-    /// The call fails with [`Error::FileChanged`](crate::Error::FileChanged) unless the file has this token.
+    /// The call fails with [`Error::FileChanged`](crate::Error::FileChanged) unless the file has this token, and no other client
+    /// has its delegation.
     pub expected: ChangeToken,
     pub content: NewContent,
     /// If set, the content goes to a new inode with this ownership, so that the open handles of the file cannot read it. That

@@ -209,8 +209,15 @@ impl Recovery<'_> {
         // Fetching the data from another survivor can take long, so it precedes the check of the token.
         client.get_chunk_client().retain_contents(&manifests).await?;
         let name = client.find_visible_name(file.inode, &Location::new(file.parent, file.name.clone()), &[]).await?;
-        if ChangeToken::from(client.fetch_file(file.inode).await?.attributes) != expected {
-            return Err(NamespaceError::FileChanged.into());
+        let check_token = async || match ChangeToken::from(client.fetch_file(file.inode).await?.attributes) == expected
+        {
+            true => Ok(()),
+            false => Err(Error::from(NamespaceError::FileChanged)),
+        };
+        // A writer that has truncated the file saves its edits now, and they replace the lost version. A tag has no writer.
+        match file.attributes.is_immutable() {
+            true => check_token().await?,
+            false => client.run_with_delegation(file.inode, check_token()).await?,
         }
         let mut alternative_paths = Vec::new();
         for alternative in alternatives {
@@ -238,7 +245,15 @@ impl Recovery<'_> {
         let create_call = |epochs| {
             Call::Restore(Restore { expected, content: NewContent { epochs, ..new_content.clone() }, new_ownership })
         };
-        expect_reply!(client.send_with_contents(&manifests, create_call).await?, Attributes)?;
+        let send_restore =
+            async || expect_reply!(client.send_with_contents(&manifests, create_call).await?, Attributes);
+        match send_restore().await {
+            // A writer that waits for the lost data can take the delegation again and again.
+            Err(Error::Namespace(NamespaceError::FileChanged)) => {
+                client.run_with_delegation(file.inode, send_restore()).await
+            }
+            result => result,
+        }?;
         self.restored_versions.borrow_mut().extend(content);
         Ok(())
     }

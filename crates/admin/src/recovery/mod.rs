@@ -3,6 +3,7 @@
 //! The [`loader`] reads what the sites have retained. The [`planner`] decides from that alone, and the other modules apply its
 //! decisions.
 
+mod delegation;
 mod incomplete_files;
 mod loader;
 mod lost_and_found;

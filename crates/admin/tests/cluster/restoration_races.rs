@@ -2,9 +2,11 @@
 
 use std::cell::RefCell;
 use std::future::poll_fn;
-use std::pin::pin;
+use std::pin::{Pin, pin};
 use std::task::Poll;
 
+use futures_util::future::join;
+use pandofs_admin::LostFile;
 use pandofs_client::{AttributeChanges, Client, Credentials, Inode, NamespaceError, OpenOptions, XattrMode};
 use pandofs_fsck::check_cluster;
 use pandofs_protocol::{Call, NewContent, Ownership, Restore};
@@ -23,6 +25,15 @@ async fn lose_replacement(fixture: &Fixture) -> Client {
     fixture.create_client(AUSTIN)
 }
 
+/// The retirement makes no progress while it is not polled.
+async fn poll_until_report(mut retirement: Pin<&mut impl Future>, reports: &RefCell<Vec<LostFile>>) {
+    poll_fn(|context| {
+        assert!(retirement.as_mut().poll(context).is_pending());
+        if reports.borrow().is_empty() { Poll::Pending } else { Poll::Ready(()) }
+    })
+    .await
+}
+
 #[test]
 fn a_change_between_the_report_and_the_restoration_of_a_file_is_kept() {
     // The script, the resulting paths, and their owner, group and mode.
@@ -39,12 +50,7 @@ fn a_change_between_the_report_and_the_restoration_of_a_file_is_kept() {
         run_test(7, async |fixture| {
             let (user, reports) = (lose_replacement(&fixture).await, RefCell::default());
             let mut retirement = pin!(retire_with_reports(&fixture, &reports));
-            // The retirement makes no progress while it is not polled.
-            poll_fn(|context| {
-                assert!(retirement.as_mut().poll(context).is_pending());
-                if reports.borrow().is_empty() { Poll::Pending } else { Poll::Ready(()) }
-            })
-            .await;
+            poll_until_report(retirement.as_mut(), &reports).await;
             run_script(&fixture, &user, "", script).await;
             retirement.await;
 
@@ -61,6 +67,40 @@ fn a_change_between_the_report_and_the_restoration_of_a_file_is_kept() {
             }
         });
     }
+}
+
+#[test]
+fn an_unsaved_rewrite_between_the_report_and_the_restoration_of_a_file_is_kept() {
+    run_test(7, async |fixture| {
+        let (user, reports) = (lose_replacement(&fixture).await, RefCell::default());
+        let mut retirement = pin!(retire_with_reports(&fixture, &reports));
+        poll_until_report(retirement.as_mut(), &reports).await;
+        let file = open_path(&user, "f", OpenOptions::WRITE).await;
+        file.set_size(0).await.unwrap();
+        file.write_at(0, b"new").await.unwrap();
+        retirement.await;
+        file.close().await.unwrap();
+        let expected = [("f".into(), "new".into()), ("lost+found-munich/f".into(), generate_content("old"))];
+        assert_eq!(read_tree(&user).await, expected.into());
+    });
+}
+
+#[test]
+fn a_write_that_waits_for_lost_data_does_not_block_the_restoration() {
+    run_test(7, async |fixture| {
+        let [user, writer] = [AUSTIN, MUNICH].map(|site| fixture.create_client(site));
+        writer.write_file(b"f", &generate_content("old")).await.unwrap();
+        fixture.cluster.wait_for_replication().await;
+        fixture.cluster.simulation.drop_wan_file_data();
+        run_script(&fixture, &writer, "", "write f; sleep 5").await;
+        let file = open_path(&user, "f", OpenOptions::WRITE).await;
+        let (result, lost_files) = join(file.append(b"new"), retire_munich(&fixture)).await;
+        file.close().await.unwrap();
+        let suffix = if result.is_ok() { &b"new"[..] } else { &[] };
+        assert!(
+            lost_files.len() == 1 && user.read_file(b"f").await.unwrap() == [&generate_content("old"), suffix].concat()
+        );
+    });
 }
 
 #[test]

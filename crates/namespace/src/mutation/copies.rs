@@ -93,7 +93,10 @@ impl Mutation<'_, '_> {
         let (file, home) = (self.lock_file(inode)?, self.state.shards.get_home_shard(inode));
         if file.record.kind != FileKind::Regular {
             return Err(Error::InvalidArgument.into());
-        } else if file.record.is_deleted() || ChangeToken::from(file.get_attributes()) != restore.expected {
+        } else if file.record.is_deleted()
+            || ChangeToken::from(file.get_attributes()) != restore.expected
+            || self.load_delegation(inode)?.is_some_and(|row| Some(row.holder) != self.user.holder)
+        {
             return Err(Error::FileChanged.into());
         }
         self.check_chunk_epochs(home, &restore.content, restore.content.epochs.all)?;

@@ -11,6 +11,7 @@ use pandofs_chunks::ChunkError;
 use pandofs_client::{AccessMask, AttributeChanges, Client, Credentials, Error, FileKind, Inode, NamespaceError};
 use pandofs_progress::{get_site_position, retire_sites, wait_for_merges};
 use pandofs_protocol::{Call, Snapshot, SnapshotKind, find_snapshot};
+use pandofs_runtime::disk::Disk;
 use pandofs_server::NodeOptions;
 use pandofs_transport::{ShardId, SiteId};
 
@@ -238,6 +239,41 @@ fn disk_use_returns_to_that_of_the_live_data_after_the_last_snapshot_is_deleted(
                 assert_eq!(get_retained_mib(&fixture, site).await, [expected_mib - 1, 0], "{site:?}");
             }
         }
+    });
+}
+
+#[test]
+fn history_rows_leave_the_metadata_disks_after_the_last_snapshot_is_deleted() {
+    let mut options = NodeOptions::default();
+    options.consensus.checkpoint_dirty_bytes = 64 << 10;
+    run_test_with_sites(11, &["austin"], options, async |fixture| {
+        let (client, paths) = (fixture.create_admin(AUSTIN), Vec::from_iter((0..2000).map(|index| index.to_string())));
+        let measure_engine_kib = async || {
+            fixture.sleep(COLLECTION_TIME).await;
+            let disks =
+                fixture.cluster.list_nodes().into_iter().flat_map(|node| fixture.cluster.get_storage(node).metadata);
+            let usages = disks.map(|storage| storage.engine_disk.get_usage().unwrap());
+            usages.map(|usage| (usage.total_bytes - usage.available_bytes) >> 10).max().unwrap()
+        };
+        for paths in paths.chunks(100) {
+            join_all(
+                paths
+                    .iter()
+                    .map(async |path| client.write_file(path.as_bytes(), &fixture.generate_bytes(1000)).await.unwrap()),
+            )
+            .await;
+        }
+        let snapshot = client.create_snapshot("first", None).await.unwrap();
+        for paths in paths.chunks(100) {
+            join_all(paths.iter().map(|path| remove_path(&client, path))).await;
+        }
+        let retained_kib = measure_engine_kib().await;
+        client.delete_snapshot(&snapshot).await.unwrap();
+        let remaining_kib = measure_engine_kib().await;
+        assert!(
+            retained_kib > 2000 && remaining_kib < retained_kib / 8,
+            "{retained_kib} KiB, then {remaining_kib} KiB"
+        );
     });
 }
 

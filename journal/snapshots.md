@@ -34,6 +34,9 @@ instead of refusing it, and the collector deletes snapshots only for a disk that
 also give `exclusive_bytes`. Scheduled snapshots expire by count and not by age, so an outage or a step of the clock does not delete them all.
 For the same reason a site does not publish the expiry of a manual one.
 
+The snapshot that undoes a restoration was first a manual one. A loop of 256 restorations would then have blocked all users for a day, and
+each would have made every site fetch its data. It is now a kind of its own, which stays at one site.
+
 ## Access
 
 - **Access needs the old and the latest mode, and the old modes of all former ancestors.** Without the last, moving an emptied
@@ -61,4 +64,5 @@ them too made `cp -a` lose hard links: the reply to a lookup has the node's id a
   a threshold of free space at which it evicts snapshots.
 - The audit for chunks without any replica covers only live files. A read of a snapshot fetches a lost chunk from another site.
 - If the origin has freed one version of a manual snapshot, the site stops fetching the others too.
-- Any user can use up the 255 manual snapshots, and `restore` over an existing target then fails.
+- Any user can use up the 255 manual snapshots.
+- A full metadata disk refuses changes before snapshots are evicted, and only that of the topology leader causes an eviction.

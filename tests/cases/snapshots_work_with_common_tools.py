@@ -37,6 +37,8 @@ ERRORS = {
     "cat .snapshot/absent/f": "No such file",
     "$PANDOFS snapshot restore project --from absent": 'no snapshot named "absent"',
     "$PANDOFS snapshot restore absent --from first": "does not exist in the snapshot",
+    f"$PANDOFS snapshot restore {SOURCE} --from first": "leads through `.snapshot`",
+    f"$PANDOFS snapshot restore project --from first --to {SOURCE}/new": "leads through `.snapshot`",
     "$PANDOFS snapshot create first": "already exists",
     "$PANDOFS snapshot create a/b": "without `/`",
     "$PANDOFS snapshot create name --expires soon": "with the unit",

@@ -43,6 +43,8 @@ pub enum SnapshotCall {
     ReadFiles { files: Vec<SnapshotInode>, mask: AccessMask },
     /// `SnapshotStatuses`, in the order of `List`.
     ListStatuses,
+    /// Like `Create`, for a snapshot of the kind [`SnapshotKind::Undo`](pandofs_types::SnapshotKind::Undo).
+    CreateUndo { id: u64 },
 }
 
 impl SnapshotCall {
@@ -53,7 +55,9 @@ impl SnapshotCall {
                 false => shards.get_home_shard(directory.inode),
             };
         match self {
-            Self::Create { .. } | Self::List | Self::ListStatuses | Self::Delete { .. } => ShardId::TOPOLOGY,
+            Self::Create { .. } | Self::CreateUndo { .. } | Self::List | Self::ListStatuses | Self::Delete { .. } => {
+                ShardId::TOPOLOGY
+            }
             Self::Enter { directory, .. } => shards.get_home_shard(*directory),
             Self::Lookup { parent, is_split, name } => get_entry_shard(parent, *is_split, NameHash::compute(name)),
             Self::ListDirectory { directory, is_split, cursor } => get_entry_shard(directory, *is_split, *cursor),

@@ -17,6 +17,8 @@ pub enum SnapshotKind {
     Scheduled,
     /// A state that a survivor keeps of a retired site. Only root sees it, and it is not stored as a snapshot.
     Retirement,
+    /// Taken by one site before a restoration. It does not count towards the limit of manual ones.
+    Undo,
 }
 
 /// What all sites agree on. This is a stored format.

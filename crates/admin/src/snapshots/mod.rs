@@ -56,6 +56,12 @@ impl AdminClient {
         expect_reply!(self.send_snapshot_call(call).await?, Snapshots)?.pop().ok_or(Error::UnexpectedReply)
     }
 
+    /// Takes a snapshot at this site alone, which expires after a day.
+    pub async fn create_undo_snapshot(&self) -> Result<Snapshot, Error> {
+        let call = SnapshotCall::CreateUndo { id: self.get_runtime().generate_random() };
+        expect_reply!(self.send_snapshot_call(call).await?, Snapshots)?.pop().ok_or(Error::UnexpectedReply)
+    }
+
     /// Oldest first.
     pub async fn list_snapshots(&self) -> Result<Vec<Snapshot>, Error> {
         expect_reply!(self.send_snapshot_call(SnapshotCall::List).await?, Snapshots)

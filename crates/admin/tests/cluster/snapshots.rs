@@ -10,7 +10,7 @@ use pandofs_admin::{AdminClient, recover_lost_files};
 use pandofs_chunks::ChunkError;
 use pandofs_client::{AccessMask, AttributeChanges, Client, Credentials, Error, FileKind, Inode, NamespaceError};
 use pandofs_progress::{get_site_position, retire_sites, wait_for_merges};
-use pandofs_protocol::{Call, Snapshot, SnapshotKind, find_snapshot};
+use pandofs_protocol::{Call, MAX_MANUAL_SNAPSHOT_COUNT, Snapshot, SnapshotKind, find_snapshot};
 use pandofs_runtime::disk::Disk;
 use pandofs_server::NodeOptions;
 use pandofs_transport::{ShardId, SiteId};
@@ -435,5 +435,22 @@ fn a_wrong_clock_expires_only_the_copy_of_its_own_site() {
             join_all(clients.iter().map(async |client| client.list_snapshots().await.unwrap().len())).await,
             [1, 0]
         );
+    });
+}
+
+#[test]
+fn restorations_and_manual_snapshots_do_not_use_up_each_others_limit() {
+    run_test_with_sites(12, &["austin"], NodeOptions::default(), async |fixture| {
+        let (client, mut undo_snapshots) = (fixture.create_admin(AUSTIN), Vec::new());
+        for index in 0..MAX_MANUAL_SNAPSHOT_COUNT {
+            undo_snapshots.push(client.create_undo_snapshot().await.unwrap());
+            client.create_snapshot(&index.to_string(), None).await.unwrap();
+        }
+        assert_eq!(client.create_snapshot("last", None).await, Err(NamespaceError::TooManySnapshots.into()));
+        undo_snapshots.push(client.create_undo_snapshot().await.unwrap());
+        fixture.sleep(Duration::from_secs(2)).await;
+        let mut remaining = client.list_snapshots().await.unwrap();
+        remaining.retain(|snapshot| snapshot.definition.kind == SnapshotKind::Undo);
+        assert_eq!(remaining, undo_snapshots[1..]);
     });
 }

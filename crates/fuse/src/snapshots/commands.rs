@@ -6,13 +6,10 @@ use bytes::Bytes;
 use pandofs_admin::{CopyReport, TreeChange};
 use pandofs_client::{Error, Inode, NamespaceError};
 use pandofs_progress::format_site_name;
-use pandofs_protocol::{Snapshot, SnapshotKind, SnapshotStatus, find_snapshot};
+use pandofs_protocol::{SNAPSHOT_DIRECTORY_NAME, Snapshot, SnapshotKind, SnapshotStatus, find_snapshot};
 use serde::{Deserialize, Serialize};
 
 use crate::context::Context;
-
-/// That of the snapshot which a restoration takes first.
-const UNDO_LIFETIME: Duration = Duration::from_secs(24 * 3600);
 
 #[derive(Serialize, Deserialize)]
 pub enum SnapshotCommand {
@@ -66,6 +63,10 @@ pub enum SnapshotFailure {
     MissingSource(String),
     #[error("the parent directory of the target does not exist; create it, or restore it instead")]
     MissingParent,
+    #[error(
+        "a path leads through `.snapshot`, which is read-only; give the path that the file has or had in the live tree"
+    )]
+    PathInSnapshot,
     #[error("the mount is read-only")]
     ReadOnlyMount,
     #[error("{0}")]
@@ -76,6 +77,11 @@ impl From<Error> for SnapshotFailure {
     fn from(error: Error) -> Self {
         Self::Call(error.to_string())
     }
+}
+
+/// `failure` tells that the path with `names` does not exist.
+fn explain_absence(names: &[Bytes], failure: SnapshotFailure) -> SnapshotFailure {
+    if names.iter().any(|name| name == SNAPSHOT_DIRECTORY_NAME) { SnapshotFailure::PathInSnapshot } else { failure }
 }
 
 impl Context {
@@ -97,7 +103,9 @@ impl Context {
                     client.find_tree_file(Some(&from), &names).await?,
                     client.find_tree_file(to.as_ref(), &names).await?,
                 );
-                old.as_ref().or(new.as_ref()).ok_or(SnapshotFailure::MissingSource(from.definition.name))?;
+                old.as_ref()
+                    .or(new.as_ref())
+                    .ok_or_else(|| explain_absence(&names, SnapshotFailure::MissingSource(from.definition.name)))?;
                 let (changes, unreadable_paths) = client.diff_trees(old, new).await?;
                 return Ok(SnapshotOutput::Changes { changes, unreadable_paths });
             }
@@ -142,14 +150,15 @@ impl Context {
     ) -> Result<SnapshotOutput, SnapshotFailure> {
         let (client, mut undo_snapshot) = (self.get_admin_client(), None);
         let source = client.find_tree_file(Some(from), names).await?;
-        let source = source.ok_or_else(|| SnapshotFailure::MissingSource(from.definition.name.clone()))?;
+        let source = source
+            .ok_or_else(|| explain_absence(names, SnapshotFailure::MissingSource(from.definition.name.clone())))?;
         client
             .find_tree_file(None, &target[..target.len().saturating_sub(1)])
             .await?
-            .ok_or(SnapshotFailure::MissingParent)?;
+            .ok_or_else(|| explain_absence(target, SnapshotFailure::MissingParent))?;
         if client.find_tree_file(None, target).await?.is_some() {
-            let name = format!("before-restore-{:08x}", client.get_runtime().generate_random() as u32);
-            undo_snapshot = Some(self.take_snapshot(name, Some(UNDO_LIFETIME)).await?.definition.name);
+            self.client.commit_all().await?;
+            undo_snapshot = Some(client.create_undo_snapshot().await?.definition.name);
         }
         Ok(SnapshotOutput::Restored { report: client.copy_tree(source, target, deletes_others).await?, undo_snapshot })
     }

@@ -42,14 +42,14 @@ impl<'a, R> PinnedReferences<'a, R> {
     ) -> Result<Self, SnapshotError> {
         let (mut range, mut pins, mut snapshot_pins) = (get_retention_range(), Vec::new(), BTreeMap::new());
         let definitions = store.shards.list_snapshots().into_iter().map(|each| each.definition);
-        let manual_ids =
-            BTreeSet::from_iter(definitions.filter(|each| each.kind == SnapshotKind::Manual).map(|each| each.id));
+        let scheduled_ids =
+            BTreeSet::from_iter(definitions.filter(|each| each.kind == SnapshotKind::Scheduled).map(|each| each.id));
         while let rows @ [.., (last_key, _)] = &snapshot.scan_page(ShardId::TOPOLOGY, range.clone()).await?[..] {
             range = range.start_after(last_key);
             for (owner, retained) in rows.iter().map(decode_retention_row) {
                 match owner {
                     RetentionOwner::Snapshot(id) => {
-                        snapshot_pins.extend(retained.pins.into_iter().map(|pin| (pin, !manual_ids.contains(&id))))
+                        snapshot_pins.extend(retained.pins.into_iter().map(|pin| (pin, scheduled_ids.contains(&id))))
                     }
                     RetentionOwner::Recovery(_) | RetentionOwner::Retirement(_) if has_full_disk => {}
                     _ => pins.extend(retained.pins.into_iter().map(|pin| pin..=pin)),

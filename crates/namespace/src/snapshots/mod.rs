@@ -18,6 +18,8 @@ use pandofs_transport::{ShardId, SiteId};
 use crate::permissions::User;
 use crate::service::{Failure, NamespaceService};
 
+const UNDO_LIFETIME: Duration = Duration::from_secs(24 * 3600);
+
 type SnapshotResult<T> = Result<T, Failure<StoreError>>;
 
 impl NamespaceService {
@@ -28,7 +30,13 @@ impl NamespaceService {
         call: &SnapshotCall,
     ) -> SnapshotResult<Reply> {
         let result = match *call {
-            SnapshotCall::Create { id, ref name, lifetime } => self.create_snapshot(user, id, name, lifetime).await,
+            SnapshotCall::Create { id, ref name, lifetime } => {
+                self.create_snapshot(user, id, SnapshotKind::Manual, name, lifetime).await
+            }
+            SnapshotCall::CreateUndo { id } => {
+                let name = format!("before-restore-{:012x}", id >> 16);
+                self.create_snapshot(user, id, SnapshotKind::Undo, &name, Some(UNDO_LIFETIME)).await
+            }
             SnapshotCall::List => self.list_snapshots(user).await.map(Reply::Snapshots),
             SnapshotCall::ListStatuses => self.list_snapshot_statuses(user).await.map(Reply::SnapshotStatuses),
             SnapshotCall::Delete { id } => self.delete_snapshot(user, id).await,
@@ -76,6 +84,7 @@ impl NamespaceService {
         &self,
         user: &User,
         id: u64,
+        kind: SnapshotKind,
         name: &str,
         lifetime: Option<Duration>,
     ) -> SnapshotResult<Reply> {
@@ -87,11 +96,13 @@ impl NamespaceService {
             match find_snapshot(&snapshots, name.as_bytes()) {
                 _ if snapshots.iter().any(|each| each.definition.id == id) => return Ok(None),
                 Some(_) => return Err(Error::AlreadyExists),
-                None if manual_count >= MAX_MANUAL_SNAPSHOT_COUNT => return Err(Error::TooManySnapshots),
+                None if kind == SnapshotKind::Manual && manual_count >= MAX_MANUAL_SNAPSHOT_COUNT => {
+                    return Err(Error::TooManySnapshots);
+                }
                 None if store.shards.is_out_of_space(ShardId::TOPOLOGY) => return Err(Error::MetadataDiskFull),
                 None => {}
             }
-            let (created_at, kind, origin) = (store.router.runtime.get_wall_time(), SnapshotKind::Manual, store.site);
+            let (created_at, origin) = (store.router.runtime.get_wall_time(), store.site);
             let expires_at = lifetime.and_then(|lifetime| created_at.checked_add(lifetime.as_nanos().try_into().ok()?));
             Ok(Some(SnapshotEvent::Create(SnapshotDefinition {
                 id,

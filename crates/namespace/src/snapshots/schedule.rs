@@ -11,6 +11,7 @@ use pandofs_transport::{ShardId, SiteId};
 use time::UtcDateTime;
 
 const CHECK_INTERVAL: Duration = Duration::from_secs(1);
+const MAX_UNDO_SNAPSHOT_COUNT: usize = 255;
 const MINUTE: u64 = 60_000_000_000;
 /// Periods in nanoseconds, shortest first. Of this many of the latest periods that have a snapshot, each keeps its first one.
 const TIERS: [(u64, usize); 4] =
@@ -53,8 +54,10 @@ fn find_expired(snapshots: &[Snapshot], now: u64) -> Option<&SnapshotDefinition>
         let periods = scheduled.chunk_by(|left, right| left.created_at / period == right.created_at / period);
         kept_ids.extend(periods.rev().take(period_count).map(|members| members[0].id));
     }
+    let undo_count = snapshots.iter().filter(|snapshot| snapshot.definition.kind == SnapshotKind::Undo).count();
     snapshots.iter().map(|snapshot| &snapshot.definition).find(|definition| match definition.kind {
-        SnapshotKind::Manual => definition.expires_at.is_some_and(|expires_at| expires_at <= now),
+        SnapshotKind::Undo if undo_count > MAX_UNDO_SNAPSHOT_COUNT => true,
+        SnapshotKind::Manual | SnapshotKind::Undo => definition.expires_at.is_some_and(|expires_at| expires_at <= now),
         SnapshotKind::Scheduled => !kept_ids.contains(&definition.id),
         SnapshotKind::Retirement => false,
     })

@@ -142,6 +142,7 @@ impl SnapshotRow {
                 SnapshotKind::Manual => "manual",
                 SnapshotKind::Scheduled => "scheduled",
                 SnapshotKind::Retirement => "retirement",
+                SnapshotKind::Undo => "undo",
             },
             site,
             time: format_nanoseconds(definition.created_at),

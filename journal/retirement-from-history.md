@@ -34,5 +34,4 @@ Of the 86 cases that retire a site, 81 passed at the first run.
 
 - The former names of directories in `Displaced` rows are not read. If a site is lost within the lag of an upgrade, a file whose directory was recreated
   before the upgrade becomes empty, and its earlier content is in `lost+found`.
-- User snapshots are not candidates for a fallback.
-- The expiry after 30 days has no test.
+- The conversion for 0.1.0 has a unit test, and has not run on a cluster of that release.

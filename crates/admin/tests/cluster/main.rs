@@ -7,6 +7,7 @@ mod fallbacks;
 mod fixture;
 mod replaced_versions;
 mod restoration_races;
+mod retained_windows;
 mod site_loss;
 mod snapshots;
 mod tags;

@@ -82,7 +82,7 @@ impl Fixture {
         false
     }
 
-    fn set_capacity(&self, site: SiteId, byte_count: u64) {
+    pub fn set_capacity(&self, site: SiteId, byte_count: u64) {
         let cluster = &self.cluster;
         cluster.layout.list_nodes(site).for_each(|node| cluster.get_storage(node).chunks.disk.set_capacity(byte_count));
     }

@@ -277,8 +277,8 @@ fn an_old_disk_and_a_stale_peer_wait_until_the_third_node_returns_or_its_loss_is
     control_nodes("kill", &[0]);
     // The site has lost a commit, so it only serves reads.
     assert_eq!(fs::read(&path).unwrap(), b"kept");
+    wait_until("the site is refused", || cluster.query_json("status")["sites"][0]["restored_sites"][0] == "austin");
     assert_eq!(fs::create_dir(path.with_file_name("new")).unwrap_err().kind(), std::io::ErrorKind::ReadOnlyFilesystem);
-    assert_eq!(cluster.query_json("status")["sites"][0]["restored_sites"][0], "austin");
 }
 
 #[test]

@@ -11,19 +11,24 @@ use pandofs_store::{Row, SiteSnapshot, SnapshotError, Store};
 use crate::touches::{RetainedVersion, decode_touches, load_retained_versions};
 
 #[derive(Default)]
-pub(super) struct EvictedVersions(BTreeSet<Timestamp>);
+pub(super) struct EvictedVersions {
+    timestamps: BTreeSet<Timestamp>,
+    /// Whether the progress of a third site can add a version.
+    pub awaits_third_site: bool,
+}
 
 impl EvictedVersions {
     pub async fn load(store: &Store, chunks: &ChunkClient, snapshot: &SiteSnapshot) -> Result<Self, SnapshotError> {
-        let mut evicted = Self::default();
+        let (mut evicted, origins) = (Self::default(), store.attachments.list_active_peers());
         // The window of a retired site can have the only copy of anything, so only an administrator gives it up.
-        for origin in store.attachments.list_active_peers() {
+        for origin in origins.iter().copied() {
             if let Some(points) = snapshot.load_recovery_points(origin).await? {
                 let versions = load_retained_versions(&store.router.layout, snapshot, origin).await?;
                 let settled_elsewhere = store.attachments.find_position_settled_elsewhere(origin);
                 evicted.select_versions(chunks, &points, settled_elsewhere, &versions).await;
             }
         }
+        evicted.awaits_third_site &= origins.len() > 1;
         Ok(evicted)
     }
 
@@ -54,26 +59,28 @@ impl EvictedVersions {
             let is_pending = points.list_pending_positions().any(|position| (timestamp.time..end).contains(&position));
             if usage.missing_bytes > 0 && !is_pending {
                 // The rest of a skipped version will not arrive.
-                self.0.insert(timestamp);
+                self.timestamps.insert(timestamp);
             } else if end <= complete {
                 candidates.push(timestamp);
                 candidate_bytes.push(usage.held_bytes);
             } else if end <= settled_elsewhere && !is_pending {
                 // A third site holds its successor. That site is complete beyond `end`, so it does not rely on this one in turn.
                 probe!("namespace.version_left_to_third_site");
-                self.0.insert(timestamp);
+                self.timestamps.insert(timestamp);
+            } else {
+                self.awaits_third_site |= end > settled_elsewhere;
             }
         }
         candidate_bytes.reverse();
         let evicted_count = select_evictions(&candidate_bytes, next_bytes, stored_bytes);
         probe!("namespace.retained_version_evicted" if evicted_count > 0);
-        self.0.extend(candidates.into_iter().rev().take(evicted_count));
+        self.timestamps.extend(candidates.into_iter().rev().take(evicted_count));
     }
 
     /// `None` unless `row` holds touches.
     pub fn list_kept_manifests(&self, (key, value): &Row) -> Option<Vec<Manifest>> {
         let versions = decode_touches(key, value)?.1.into_iter().map(|touch| touch.version);
-        let kept = versions.filter(|version| !self.0.contains(&version.timestamp));
+        let kept = versions.filter(|version| !self.timestamps.contains(&version.timestamp));
         Some(kept.filter_map(|version| Manifest::decode(version.manifest).ok()).collect())
     }
 }

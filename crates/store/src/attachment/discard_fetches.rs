@@ -11,7 +11,7 @@ use futures_util::{FutureExt, StreamExt};
 use pandofs_data_sync::{DiscardFetch, VersionKey};
 
 use super::NeededVersion;
-use super::fetcher::{Fetcher, SIZE_CLASSES};
+use super::fetcher::{Availability, Fetcher, SIZE_CLASSES};
 use crate::replication::log::{Item, read_segment};
 
 impl Fetcher {
@@ -50,9 +50,12 @@ impl Fetcher {
         let queue = &self.classes[class_index].queue;
         if let Some(version) = self.load_discarded_version(fetch) {
             loop {
+                let had_relay_passed = self.has_relay_passed(&version);
                 if self.fetch_versions(slice::from_ref(&version), fetch.is_optional).await {
                     return queue.borrow_mut().record_fetch(fetch.version);
-                } else if Box::pin(self.is_unobtainable(&version)).await {
+                }
+                let availability = Box::pin(self.check_availability(&version, fetch.is_optional, had_relay_passed));
+                if availability.await != Availability::Obtainable {
                     break;
                 }
                 self.wait_for_retry().await;

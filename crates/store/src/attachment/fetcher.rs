@@ -82,6 +82,15 @@ impl Plan {
     }
 }
 
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Availability {
+    Obtainable,
+    /// The origin does not answer, and the sites that could relay the version have skipped it.
+    Skipped,
+    /// The origin has answered that it does not hold the version.
+    Freed,
+}
+
 enum Attempt {
     Completed {
         through: u64,
@@ -263,30 +272,46 @@ impl Fetcher {
         is_own_point: bool,
     ) -> Attempt {
         let (key, versions) = (EntryKey::Subject(subject), slice::from_ref(version));
-        let fetch = self.fetch_and_record(class, key, versions);
+        let (had_relay_passed, fetch) = (self.has_relay_passed(version), self.fetch_and_record(class, key, versions));
         if self.fetch_unless_replaced(class, key, versions.iter(), fetch).await != Some(false) {
             return Attempt::Postponed;
         }
-        let is_freed = match is_own_point {
-            true => self.data.is_attachment_missing(version.descriptor.clone(), self.origin).await,
-            false => None,
+        let availability = match is_own_point {
+            true => self.check_availability(version, false, had_relay_passed).await,
+            false => Availability::Skipped,
         };
-        if is_freed.unwrap_or_else(|| !is_own_point || self.has_relay_passed(version)) {
+        if availability != Availability::Obtainable {
             probe!("store.point_version_unobtainable");
-            let is_freed = is_freed == Some(true);
+            let is_freed = availability == Availability::Freed;
             class.queue.borrow_mut().record_unobtainable(VersionKey { position: version.timestamp, subject }, is_freed);
         }
         Attempt::Failed
     }
 
-    /// Whether the origin has freed `version`, or does not answer and the sites that could relay it have skipped it.
-    pub async fn is_unobtainable(&self, version: &NeededVersion) -> bool {
-        let is_freed = self.data.is_attachment_missing(version.descriptor.clone(), self.origin).await;
-        is_freed.unwrap_or_else(|| self.has_relay_passed(version))
+    /// Whether a site that could relay `version` has fetched or skipped it.
+    pub fn has_relay_passed(&self, version: &NeededVersion) -> bool {
+        self.leader.streams.directive.borrow().relay_complete.get(self.origin) >= version.timestamp
     }
 
-    fn has_relay_passed(&self, version: &NeededVersion) -> bool {
-        self.leader.streams.directive.borrow().relay_complete.get(self.origin) >= version.timestamp
+    /// Call after a fetch of `version` has failed. `had_relay_passed` is from before that fetch, because a relay can get the version
+    /// at any time. The fetch is repeated meanwhile, because a silent origin delays the result by seconds.
+    pub async fn check_availability(
+        &self,
+        version: &NeededVersion,
+        is_deleted: bool,
+        had_relay_passed: bool,
+    ) -> Availability {
+        let repeat_fetch = pin!(async {
+            self.wait_for_retry().await;
+            while !self.fetch_versions(slice::from_ref(version), is_deleted).await {
+                self.wait_for_retry().await;
+            }
+        });
+        match select(self.data.is_attachment_missing(version.descriptor.clone(), self.origin), repeat_fetch).await {
+            Either::Left((Some(true), _)) => Availability::Freed,
+            Either::Left((None, _)) if had_relay_passed => Availability::Skipped,
+            _ => Availability::Obtainable,
+        }
     }
 
     async fn fetch_and_record(&self, class: &SizeClass, key: EntryKey, versions: &[NeededVersion]) -> bool {

@@ -19,22 +19,47 @@ implementation had to decide beyond it. All figures are from simulated clusters.
 | Does every discard delay settling? | The model delays for each version that is in no point | Only for a version that the site lacks. A held one stays in a `Touched` row, so small temporary files on a fast link cause no lag. |
 | How long is a predecessor needed? | Until the rewrite is discarded, as in the model, or until the version with which it is discarded | The latter. With the former, each point needed two versions, and one of 20 overlapping calls exceeded 120 s. |
 | A truncation to zero without a later write | Always a predecessor, or undecided like an unlink | Undecided, as in 0.3.0. Otherwise emptying a large file makes `sync` wait for all of it. |
-| A predecessor that does not fit, or that no site has | Wait for ever, or give it up | Give it up for points that are one window into the rewrite, which is an exception of P2 anyway. A call whose marker needs it succeeds at such a point, with `is_exact: false`. |
+| A predecessor that does not fit, or that no site has | Wait for ever, or give it up | Give it up for points that are one window into the rewrite, which is an exception of P2 anyway. A call that started after the discard succeeds at such a point, with `is_exact: false`, and an earlier one fails. |
 | A handle that is opened just before a partition | Keep the own log until a later listing of leases, always or only after a skip | Only after the peer has skipped a version, so a site that keeps up delays no trimming. |
 
 ## What failed
 
 - **Making `Touched` rows chunk roots before eviction existed** kept full sites full, and failed three tests.
-- **Abandoned transfers keep the link for several seconds.** Beside a job that renames 8 MiB over a file every 4 s, a target took 20 s where the link needs 13.4 s.
-  A large version that is in no point now waits while its shard fetches a replaced one. I expected that to lower the lag of that job at 150 s. It stayed at
-  73.8 s, so the gain of this change is not shown. Release 0.3.0 stayed under 70 s, because it did not wait after a rename.
+- **Abandoned transfers keep the link for several seconds.** Beside a job that renames 8 MiB over a file every 4 s, a target took 20 s where the link
+  needs 13.4 s. The lag at 150 s was 73.8 s, against a limit of 70 s that 0.3.0 had met. Three changes were tried in turn:
+
+  | Change | Lag at 150 s | Greatest lag in 300 s | Targets of 22 s |
+  |---|---|---|---|
+  | A large version in no point waits while a fetch of a replaced one runs | 73.8 s | not measured | not measured |
+  | It waits while the ledger lacks a replaced one, and a running fetch stops too | under 56 s | 76.1 s | 4 of 19 |
+  | The wait for a purge starts at the deletion, not at the arrival of the write | under 55 s | 68.1 s | 1 of 21 |
+
+  The first did nothing, because the target's fetch usually starts while its version is still live, and so did not count. Dropping R3's wait after a
+  rename was not tried: the model counts a rename over a missing version as a discard.
+- **A relayed site gave up its targets without end**, and its lag reached 198 s in 200 s. My first guess was that the relay completed its own later point
+  before the relayed version. That was true, and its fix passed the test's seed, but the test failed again after unrelated changes. A trace showed the second
+  cause: after a failed fetch, the site waited 10 s for the cut-off origin, and then read the relay's position, which had passed the version by fetching it.
+  The position is now read before the fetch, and the fetch is repeated during the wait. Eight seeds then had lags of 47 to 66 s.
+- **Eviction counted a chunk with one replica as held.** A write to full disks leaves such chunks. The site then saw nothing missing, evicted nothing and stayed full.
+- **The recovery runs lost a protected version in 11 of 40 seeds**, which looked like a fault of the rules. A check before the retirement showed that no failure was
+  one of retention. The retirement of 0.3.0 had not given the retained versions a name. With retirement from history, seeds 0 to 239 pass.
+
+## Inexact results of `sync`
+
+A call without a point of its own succeeds at a later one. Failing all such calls would fail each fifth overlapping call, although the later point meets the same
+conditions and so keeps P2. The exception was a point that had given up a predecessor: there, the passing of the rewrite window turned a missing version into success.
+The points now store the last such discard, and a call that started before it fails. If the discard precedes the call, the call still succeeds, because the fragment is what was saved then.
+
+## A full site beside a third site
+
+A site that has no room for both `input` and `input.gz` cannot keep the guarantee alone and also catch up. Release 0.3.0 freed `input`, and lost both with the origin.
+Always waiting for an administrator made a deletion at another site useless as a remedy. So a site evicts such a version once a third site has settled past its end.
+It does so only for versions that ended after its own complete point, so two full sites never rely on each other. The price is an exception of P2 for the loss of both those sites.
 
 ## Open points
 
-- A full site needs `snapshot release` even if a third site holds both versions. Evicting then would be safe against the loss of one site, but not of two.
 - Eviction probes each retained chunk in every round of a full site, and holds all touched versions in memory.
-- `Displaced` rows are still written beside `Touched` rows. Deleting them needs a conversion of those of format 3, and a touch for the final ownership of a purged file.
-- The planted bugs of these rules have not been run, and `scripts/planted-bugs` does not pass `--recovery`.
-- The simulator's recovery runs have no full disks and no backlog of format 3.
-- With the retirement of 0.3.0, 11 of the recovery runs 0 to 39 fail: seeds 2, 4, 5, 10, 14, 15, 17, 19, 24, 31 and 39. A protected version is neither in the
-  tree nor in `lost+found`. In seeds 2, 10 and 24 the retirement restored a fragment. It is not known whether the survivors still held the data.
+- The log of a full site grew by about 10 to 28 KB/s, where that of 0.3.0 did not grow. Collection rounds and updates of the history horizon are suspected, but not shown to be the cause.
+- A relay can skip a version that is overwritten in place before it hears of the served site's point. That site then takes another target. No test bounds its lag beside such a writer.
+- The simulator's recovery runs have no backlog of format 3, and only 2 of 240 seeds evict a version. They have not yet caught the planted bug
+  `recovery_sync_accepts_later_point`. It needs a later point that is complete before a marker's, which the order of the fetches makes rare.

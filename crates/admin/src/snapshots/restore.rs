@@ -19,12 +19,16 @@ use crate::AdminClient;
 const FILE_CONCURRENCY: usize = 8;
 /// The mode bits that the owner needs to fill a directory.
 const OWNER_ACCESS: u16 = 0o700;
+const KEPT_ACCESS_MESSAGE: &str =
+    "the directory keeps its owner, group and mode, since they protect files that the snapshot lacks";
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct CopyReport {
     /// The files other than directories that were created or changed, and the sum of their sizes.
     pub file_count: u64,
     pub byte_count: u64,
+    /// The files and directories that were deleted because the source lacks their names.
+    pub deleted_count: u64,
     /// Paths relative to the parent of the target, and the causes.
     pub failures: Vec<(Bytes, String)>,
 }
@@ -82,11 +86,14 @@ struct TreeCopy<'a> {
     links: RefCell<BTreeMap<Inode, Vec<Target>>>,
     /// The existing files with several names that stand for a source file.
     reused_inodes: RefCell<BTreeSet<Inode>>,
+    /// The paths of the directories that keep a file which is not from the source, at any depth.
+    mixed_paths: RefCell<BTreeSet<Bytes>>,
 }
 
 impl AdminClient {
     /// Makes the path from the root with `names` equal to `source`. Its parent must exist. Names that `source` lacks stay, unless
-    /// `deletes_others` is set. As with `cp -a`, a file gets its owner and group only if the user may set them.
+    /// `deletes_others` is set, and the directories above them get no wider access.
+    /// As with `cp -a`, a file gets its owner and group only if the user may set them.
     pub async fn copy_tree(
         &self,
         source: TreeFile,
@@ -116,8 +123,9 @@ impl AdminClient {
     }
 
     async fn copy_target(&self, top: Target, deletes_others: bool) -> Result<CopyReport, Error> {
-        let (report, pending, filled, links, reused_inodes) = Default::default();
-        let copy = TreeCopy { client: self, deletes_others, report, pending, filled, links, reused_inodes };
+        let (report, pending, filled, links, reused_inodes, mixed_paths) = Default::default();
+        let copy =
+            TreeCopy { client: self, deletes_others, report, pending, filled, links, reused_inodes, mixed_paths };
         copy.copy_entries(vec![top]).await?;
         while let targets = copy.pending.take()
             && !targets.is_empty()
@@ -131,8 +139,7 @@ impl AdminClient {
         // The mode of a parent can deny the access to its children.
         for directories in copy.filled.take().into_values().rev() {
             let finish_directory = async |(target, inode): (Target, Inode)| {
-                let result = async { copy.copy_attributes(&target.source, &self.read_live_file(inode).await?).await };
-                copy.check_result(&target.path, result.await).map(drop)
+                copy.check_result(&target.path, copy.finish_directory(&target, inode).await).map(drop)
             };
             run_concurrently(directories, DIRECTORY_CONCURRENCY, finish_directory).await?;
         }
@@ -156,10 +163,31 @@ impl TreeCopy<'_> {
         match result {
             Err(error @ (Error::Namespace(_) | Error::Content(_))) => {
                 self.report.borrow_mut().failures.push((path.clone(), error.to_string()));
+                self.record_kept_path(path);
                 Ok(None)
             }
             result => result.map(Some),
         }
+    }
+
+    fn record_kept_path(&self, path: &Bytes) {
+        let ends = (0..path.len()).filter(|&index| index == 0 || path[index] == b'/');
+        self.mixed_paths.borrow_mut().extend(ends.map(|end| path.slice(..end)));
+    }
+
+    /// Gives the directory `inode` the attributes of its source.
+    async fn finish_directory(&self, target: &Target, inode: Inode) -> Result<(), Error> {
+        let mut source = target.source.clone();
+        if let Some(Attributes { uid, gid, mode, .. }) =
+            target.existing.as_ref().filter(|file| file.is_directory()).map(|file| file.attributes)
+            && self.mixed_paths.borrow().contains(&target.path)
+            && ((source.attributes.uid, source.attributes.gid) != (uid, gid)
+                || source.attributes.mode & !mode & 0o077 != 0)
+        {
+            source.attributes = Attributes { uid, gid, mode, ..source.attributes };
+            self.report.borrow_mut().failures.push((target.path.clone(), KEPT_ACCESS_MESSAGE.into()));
+        }
+        self.copy_attributes(&source, &self.client.read_live_file(inode).await?).await.map(drop)
     }
 
     fn count_file(&self, target: &Target) {
@@ -183,13 +211,16 @@ impl TreeCopy<'_> {
         };
         self.copy_entries(sources.into_iter().map(create_target).collect()).await?;
         let remove_other = async |(name, file): (Bytes, TreeFile)| {
-            self.check_result(
-                &join_path(&target.path, &name),
-                self.client.remove_tree(parent, name.clone(), file).await,
-            )
-            .map(drop)
+            let path = join_path(&target.path, &name);
+            if self.deletes_others {
+                let name_count = self.check_result(&path, self.client.remove_tree(parent, name, file).await)?;
+                self.report.borrow_mut().deleted_count += name_count.unwrap_or(0);
+            } else {
+                self.record_kept_path(&path);
+            }
+            Ok(())
         };
-        run_concurrently(existing.into_iter().filter(|_| self.deletes_others), FILE_CONCURRENCY, remove_other).await?;
+        run_concurrently(existing, FILE_CONCURRENCY, remove_other).await?;
         let depth = target.path.split(|&byte| byte == b'/').filter(|name| !name.is_empty()).count();
         self.filled.borrow_mut().entry(depth).or_default().push((target, parent));
         Ok(())
@@ -335,13 +366,25 @@ impl TreeCopy<'_> {
     }
 
     async fn remove_existing(&self, target: &Target) -> Result<(), Error> {
-        let Some(existing) = target.existing.clone() else { return Ok(()) };
-        self.client.remove_tree(target.parent, target.name.clone(), existing).await
+        let (parent, name) = (target.parent, target.name.clone());
+        match target.existing.clone() {
+            None => Ok(()),
+            // The source lacks the names in the directory, so they stay.
+            Some(existing) if existing.is_directory() && !self.deletes_others => {
+                self.client.send_call(Call::RemoveDirectory { parent, name, expected: None }).await.map(drop)
+            }
+            Some(existing) => {
+                let name_count = self.client.remove_tree(parent, name, existing).await?;
+                self.report.borrow_mut().deleted_count += name_count - 1;
+                Ok(())
+            }
+        }
     }
 }
 
 impl AdminClient {
-    pub(super) async fn remove_tree(&self, parent: Inode, name: Bytes, file: TreeFile) -> Result<(), Error> {
+    /// Returns the number of names that it has removed.
+    pub(super) async fn remove_tree(&self, parent: Inode, name: Bytes, file: TreeFile) -> Result<u64, Error> {
         // Each level is removed after the one below it.
         let mut levels = vec![vec![(parent, name, file)]];
         while let Some(level) = levels.last().filter(|level| !level.is_empty()) {
@@ -362,6 +405,6 @@ impl AdminClient {
                 .into_iter()
                 .try_for_each(|result| result.map(drop))?;
         }
-        Ok(())
+        Ok(levels.iter().map(|level| level.len() as u64).sum())
     }
 }

@@ -276,7 +276,7 @@ impl AdminClient {
             Err(error) if error.is_not_found() => {}
             result => result?,
         }
-        self.remove_tree(tags, Bytes::copy_from_slice(name.as_bytes()), top).await
+        self.remove_tree(tags, Bytes::copy_from_slice(name.as_bytes()), top).await.map(drop)
     }
 
     /// The BLAKE3 hash of the path, type, owner, group, mode and extended attributes of everything in the tree `top`. For a file

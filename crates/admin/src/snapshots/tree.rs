@@ -42,7 +42,7 @@ impl TreeFile {
         if let FileId::Live(inode) = self.id { Some(inode) } else { None }
     }
 
-    pub(super) fn is_directory(&self) -> bool {
+    pub fn is_directory(&self) -> bool {
         self.attributes.kind == FileKind::Directory
     }
 }

@@ -63,6 +63,8 @@ pub enum SnapshotFailure {
     MissingSource(String),
     #[error("the parent directory of the target does not exist; create it, or restore it instead")]
     MissingParent,
+    #[error("--to names a directory, but the source is none; give the path that the restored file is to have")]
+    TargetIsDirectory,
     #[error(
         "a path leads through `.snapshot`, which is read-only; give the path that the file has or had in the live tree"
     )]
@@ -156,7 +158,10 @@ impl Context {
             .find_tree_file(None, &target[..target.len().saturating_sub(1)])
             .await?
             .ok_or_else(|| explain_absence(target, SnapshotFailure::MissingParent))?;
-        if client.find_tree_file(None, target).await?.is_some() {
+        if let Some(existing) = client.find_tree_file(None, target).await? {
+            if existing.is_directory() && !source.is_directory() && target != names {
+                return Err(SnapshotFailure::TargetIsDirectory);
+            }
             self.client.commit_all().await?;
             undo_snapshot = Some(client.create_undo_snapshot().await?.definition.name);
         }

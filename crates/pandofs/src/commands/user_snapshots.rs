@@ -232,7 +232,7 @@ fn print_output(base: &Path, output: SnapshotOutput, is_json: bool) -> Result<()
 pub fn print_copy_report(
     base: &Path,
     verb: &str,
-    CopyReport { file_count, byte_count, failures }: CopyReport,
+    CopyReport { file_count, byte_count, deleted_count, failures }: CopyReport,
     undo_snapshot: Option<String>,
     is_json: bool,
 ) -> Result<()> {
@@ -242,15 +242,16 @@ pub fn print_copy_report(
             failures.iter().map(|(path, error)| json!({ "path": get_path(path).to_string_lossy(), "error": error })),
         );
         print_json(
-            &json!({ "file_count": file_count, "byte_count": byte_count, "undo_snapshot": undo_snapshot, "failures": failures }),
+            &json!({ "file_count": file_count, "byte_count": byte_count, "deleted_count": deleted_count, "undo_snapshot": undo_snapshot, "failures": failures }),
         )?;
     } else {
         for (path, error) in &failures {
             print_line(format!("{}: {error}", escape_path(get_path(path).as_os_str().as_bytes())))?;
         }
+        let deletions = if deleted_count > 0 { format!(", and deleted {deleted_count} names") } else { String::new() };
         let undo_hint = undo_snapshot.map(|name| format!(" The snapshot {name} has the previous state."));
         print_line(format!(
-            "{verb} {file_count} files with {}.{}",
+            "{verb} {file_count} files with {}{deletions}.{}",
             HumanBytes(byte_count),
             undo_hint.unwrap_or_default()
         ))?;

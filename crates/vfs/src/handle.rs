@@ -14,6 +14,9 @@ pub struct Handle {
     pub(crate) node: Rc<Node>,
     /// The thread whose `open` can still be running.
     pub(crate) opener: Cell<Option<u32>>,
+    /// Whether the truncation of `O_TRUNC` can still follow. The kernel gets no attribute timeout meanwhile, so a `truncate`
+    /// of the path first asks for the attributes, which `O_TRUNC` does not.
+    pub(crate) may_truncate: Cell<bool>,
     /// Whether a create has returned the handle, and the kernel has yet to ask for the attributes in that system call.
     pub(crate) awaits_permission_check: Cell<bool>,
     pub(crate) has_locked: Cell<bool>,
@@ -28,6 +31,12 @@ impl Handle {
 
     pub fn get_node_id(&self) -> NodeId {
         self.node.id
+    }
+
+    /// Call for a request that cannot be part of the `open` of this handle.
+    pub(crate) fn finish_open(&self) {
+        self.opener.set(None);
+        self.may_truncate.set(false);
     }
 
     /// Call before an edit. The inode lock keeps other callers from editing the file meanwhile.

@@ -200,10 +200,20 @@ impl Node {
         self.state.borrow()
     }
 
-    /// Call for a request that is no part of an edit or of a running `read`. The earlier calls of `thread` have returned.
+    /// Call for a lock call or a `close`. The earlier calls of `thread` have returned.
     pub fn record_new_call(&self, thread: u32) {
         self.apply_size_event(SizeEvent::RequestArrived { thread });
         self.apply_read_event(ReadEvent::Ended { thread });
+    }
+
+    /// Call for a lookup or a request for the attributes. A `read` can follow the `fstat` of its thread at once.
+    pub fn record_attribute_request(&self, thread: u32) {
+        self.apply_size_event(SizeEvent::RequestArrived { thread });
+        while let Some(handle) =
+            self.find_handle(|handle| handle.may_truncate.get() && handle.opener.get() == Some(thread))
+        {
+            handle.may_truncate.set(false);
+        }
     }
 
     pub fn apply_size_event(&self, event: SizeEvent) {

@@ -1,7 +1,5 @@
 //! Lets the running `read` calls finish on their version, before the client loses its right to the pages (K16).
 
-use std::time::Duration;
-
 use pandofs_client::Attributes;
 use pandofs_client::open_file::{File, Level, PageCache};
 
@@ -10,9 +8,6 @@ use crate::Error;
 use crate::state::pages::Activity;
 use crate::state::readers::ReaderEvent;
 use crate::state::running_reads::ReadEvent;
-
-/// Another mount's commit waits at most this long for the reads. A longer `read` gets pages of both versions.
-const READ_TIMEOUT: Duration = Duration::from_millis(20);
 
 impl Node {
     pub fn apply_read_event(&self, event: ReadEvent) {
@@ -34,6 +29,7 @@ impl Node {
 
     /// Like [`Self::prepare_attribute_reply`], at the start of a `read` through a cached handle.
     pub async fn start_read(&self, file: &File, thread: u32) -> Result<Attributes, Error> {
+        self.apply_read_event(ReadEvent::Ended { thread });
         let _request = self.start_cached_read(thread);
         file.get_attributes().await?;
         self.wait_until(|state| !state.pages.has_activity(Activity::ReadWait)).await;
@@ -41,24 +37,36 @@ impl Node {
         if file.get_page_level() == Level::Read {
             let _ = file.acquire_page_level().await;
         }
-        let _read = self.continue_read(thread);
-        self.confirm_attributes(file).await
+        let read = self.continue_read(thread);
+        let attributes = self.confirm_attributes(file).await;
+        drop(read);
+        attributes.inspect(|_| self.expect_read(thread))
+    }
+
+    /// Call with a reply after which `thread` can read without asking for the attributes.
+    pub fn expect_read(&self, thread: u32) {
+        let needs_fill = !self.get_state().pages.has_pages() && self.find_file_size() > Some(0);
+        self.apply_read_event(if needs_fill {
+            ReadEvent::FillExpected { thread }
+        } else {
+            ReadEvent::Answered { thread }
+        });
     }
 
     /// Holds back new reads meanwhile.
     pub(super) async fn wait_for_started_reads(&self) {
-        let (get_end_time, deadline) =
-            (|| self.get_state().running_reads.get_end_time(), self.get_time() + READ_TIMEOUT);
-        if get_end_time() <= self.get_time() {
+        let recall_time = self.get_time();
+        let get_end_time = || self.get_state().running_reads.get_end_time(recall_time);
+        if get_end_time() <= recall_time {
             return;
         }
         let _wait = self.start_activity(Activity::ReadWait);
         self.expire_attributes();
         while let (end_time, now) = (get_end_time(), self.get_time())
-            && now < end_time.min(deadline)
+            && now < end_time
         {
             let change = self.wait_until(|_| get_end_time() != end_time);
-            let _ = self.get_runtime().run_with_timeout(end_time.min(deadline) - now, change).await;
+            let _ = self.get_runtime().run_with_timeout(end_time - now, change).await;
         }
     }
 

@@ -18,13 +18,14 @@ impl Vfs {
     ) -> Result<Option<Attributes>, Error> {
         let Some(any_handle) = self.find_handle(node) else { return Ok(None) };
         let (node, file) = (&any_handle.node, &any_handle.file);
-        node.record_new_call(thread);
+        node.record_attribute_request(thread);
         // An error would fail an `open` that has created its file.
         let is_creation = |other: &Handle| other.opener.get() == Some(thread) && other.awaits_permission_check.take();
         if handle.is_none() && node.find_handle(is_creation).is_some() {
             return Ok(Some(file.get_known_attributes()));
         }
         if let Some(reader) = handle.and_then(|id| self.get_handle(id).ok()) {
+            reader.may_truncate.set(false);
             reader.file.prepare_cached_read(ThreadId(thread)).await;
             if !reader.id.is_direct() {
                 return node.start_read(&reader.file, thread).await.map(Some);
@@ -43,7 +44,8 @@ impl Vfs {
         let handle = self.find_handle(node)?;
         let is_leased = handle.node.has_current_cache()
             && !handle.node.is_waiting_for_reads()
-            && !handle.awaits_permission_check.get();
+            && !handle.awaits_permission_check.get()
+            && handle.node.find_handle(|other| other.may_truncate.get()).is_none();
         Some(if is_leased { handle.file.get_attribute_lease() } else { Duration::ZERO })
     }
 
@@ -93,7 +95,7 @@ impl Vfs {
     ) -> Result<Attributes, Error> {
         // `O_TRUNC` sends the same request as `truncate`, directly after the open of its thread.
         let is_opening =
-            |other: &Handle| size == 0 && other.id.is_writable() && other.opener.get() == Some(caller.thread);
+            |other: &Handle| size == 0 && other.may_truncate.get() && other.opener.get() == Some(caller.thread);
         let opened_handle = || Some(self.find_node(node)?.find_handle(is_opening)?.id);
         let Some(id) = handle.or_else(opened_handle) else {
             return self.truncate_path(caller, node, inode, size).await;

@@ -38,6 +38,12 @@ impl Vfs {
         if handle.id.is_readable() || flags.is_append {
             handle.node.wait_for_current_cache().await?;
         }
+        if handle.id.is_writable() {
+            handle.may_truncate.set(true);
+            handle.node.expire_attributes();
+        } else {
+            handle.node.expect_read(thread);
+        }
         Ok(handle)
     }
 
@@ -75,6 +81,7 @@ impl Vfs {
             file,
             node: node.clone(),
             opener: Cell::new(None),
+            may_truncate: Cell::new(false),
             awaits_permission_check: Cell::new(false),
             has_locked: Cell::new(false),
             is_released: Cell::new(false),
@@ -95,7 +102,7 @@ impl Vfs {
     /// Returns the handle for a call that queries, takes or releases a lock.
     pub async fn prepare_lock_call(&self, thread: u32, id: HandleId) -> Result<Rc<Handle>, Error> {
         let handle = self.get_handle(id)?;
-        handle.opener.set(None);
+        handle.finish_open();
         handle.has_locked.set(true);
         handle.node.record_new_call(thread);
         let nodes = self.mount.table.borrow().list_nodes(handle.file.get_known_attributes().inode);
@@ -118,7 +125,7 @@ impl Vfs {
     /// Serves `close`, which releases the `fcntl` locks of `owner`.
     pub async fn flush_file(&self, thread: u32, id: HandleId, owner: LockOwner) -> Result<(), Error> {
         let handle = self.get_handle(id)?;
-        handle.opener.set(None);
+        handle.finish_open();
         handle.node.record_new_call(thread);
         Ok(handle.file.close_descriptor(owner).await?)
     }

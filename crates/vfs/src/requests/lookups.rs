@@ -63,7 +63,7 @@ impl Vfs {
         {
             let handle = handles.swap_remove(index);
             let (node, file) = (&handle.node, &handle.file);
-            node.record_new_call(thread);
+            node.record_attribute_request(thread);
             // The kernel can hold the lock of the directory. It ignores these attributes, and asks again without that lock.
             if node.has_stalled_fill()
                 && !file.can_diverge()

@@ -60,7 +60,7 @@ impl Vfs {
     /// For a request that reads or writes through the handle.
     fn use_handle(&self, id: HandleId) -> Result<Rc<Handle>, Error> {
         let handle = self.get_handle(id)?;
-        handle.opener.set(None);
+        handle.finish_open();
         handle.node.check_retirement().map(|()| handle)
     }
 

@@ -19,7 +19,7 @@ const MAXIMUM_BODY_LENGTH: usize = 1 << 20;
 #[serde(rename_all = "snake_case")]
 pub enum Content {
     Records(Vec<u64>),
-    /// The pages of these records, in ascending order of id, or the start of a single one. A read gets that beside an overwrite.
+    /// The pages of these records, in ascending order of id, or the first pages of a single one. A read gets that beside an overwrite.
     Parts(Vec<u64>),
     /// A description of the first invalid record.
     Corrupt(String),
@@ -63,7 +63,8 @@ pub fn decode_content(bytes: &[u8]) -> Content {
     Content::Records(record_ids)
 }
 
-/// Returns the records that have the pages of `bytes` at the same offsets, or `None` if a page is that of no record.
+/// Returns the records that have the pages of `bytes` at the same offsets, or `None` if a page is that of no record, or if
+/// a single record is cut within a page.
 fn decode_pages(bytes: &[u8]) -> Option<Vec<u64>> {
     let (mut record_ids, mut record) = (BTreeSet::new(), Vec::new());
     for (page, offset) in bytes.chunks(PAGE_LENGTH).zip((0..).step_by(PAGE_LENGTH)) {
@@ -78,7 +79,7 @@ fn decode_pages(bytes: &[u8]) -> Option<Vec<u64>> {
         }
         record.get(offset..).filter(|rest| rest.starts_with(page))?;
     }
-    Some(record_ids.into_iter().collect())
+    (record_ids.len() > 1 || bytes.len().is_multiple_of(PAGE_LENGTH)).then(|| record_ids.into_iter().collect())
 }
 
 /// Returns the id and the body length.
@@ -116,11 +117,11 @@ mod tests {
     }
 
     #[test]
-    fn detects_zeros_and_blends_within_a_page() {
+    fn detects_zeros_truncation_and_blends_within_a_page() {
         let (first, second) = (encode_record(1, 100), encode_record(2, 100));
         let zero_padded = [&first[..], &[0; 36]].concat();
         let blend = [&first[..50], &second[50..]].concat();
-        for bytes in [&[0; 48], &zero_padded[..], &first[..5], &blend] {
+        for bytes in [&[0; 48], &zero_padded[..], &first[..111], &first[..5], &blend] {
             assert!(matches!(decode_content(bytes), Content::Corrupt(_)), "{bytes:?}");
         }
     }
@@ -130,7 +131,7 @@ mod tests {
         let (first, second) = (encode_record(1, 9001), encode_record(2, 13_001));
         let mixed = [&first[..PAGE_LENGTH], &second[PAGE_LENGTH..first.len()]].concat();
         assert_eq!(decode_content(&mixed), Content::Parts(vec![1, 2]));
-        assert_eq!(decode_content(&second[..111]), Content::Parts(vec![2]));
+        assert_eq!(decode_content(&second[..PAGE_LENGTH]), Content::Parts(vec![2]));
         let zero_page = [&first[..PAGE_LENGTH], &[0; PAGE_LENGTH], &first[2 * PAGE_LENGTH..]].concat();
         let moved_page = [&first[..PAGE_LENGTH], &first[..PAGE_LENGTH]].concat();
         for bytes in [zero_page, moved_page, [&first[..], &[0; 36]].concat()] {

@@ -52,18 +52,12 @@ impl<'a> Register<'a> {
         match operation.call {
             Call::Write(record_id) if operation.is_acknowledged() => self.find_version(&[record_id]),
             _ => match operation.get_part_ids() {
-                Some(record_ids) => self.find_oldest_version(record_ids),
+                // A mixed read counts as one of the oldest version that it has a part of, so it is stale unless it has overlapped the
+                // overwrite.
+                Some(record_ids) => self.find_version(record_ids.get(..1)?),
                 None => self.find_version(operation.get_read_ids()?),
             },
         }
-    }
-
-    /// A mixed read counts as one of the oldest version that it has a part of, so it is stale unless it has overlapped the
-    /// overwrite. If all its pages are from one version, its size is that of an earlier one.
-    fn find_oldest_version(&self, record_ids: &[u64]) -> Option<usize> {
-        let version = self.find_version(record_ids.get(..1)?)?;
-        let is_possible = |&earlier: &usize| self.get_write(earlier).is_none_or(Operation::is_effect_possible);
-        if record_ids.len() > 1 { Some(version) } else { (0..version).rev().find(is_possible) }
     }
 
     pub fn is_stale(&self, version: usize, required_version: usize) -> bool {

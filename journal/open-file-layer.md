@@ -46,7 +46,9 @@ length, at about every growth. The old layer waited for the end of each `read` i
 | **K16: the recall waits for the reads that have started** | 0 of 22,340 |
 
 K16 knows the start of a `read` from its request for the attributes, and assumes its end 5 ms after the last reply, or at the thread's next request. So it is
-no guarantee: with six readers on busy processors, 1 of 83,022 reads overlapped. It also does not cover a mount that has an `O_RDWR` handle of the file, where about 2% still do.
+no guarantee: with six readers on busy processors, 1 of 83,022 reads overlapped. After that, an `open` came to count as such a start, and a thread whose node has no pages got
+100 ms for its first fill. The history checker then found no cut read among 27,952 on an overloaded machine, where it had found about 3 in 10,000 without K16.
+K16 does not cover a mount that has an `O_RDWR` handle of the file, where about 2% still do.
 That request can come from `lseek` under the inode lock, and must not take the delegation.
 
 ## Mounts that only read a writable mapping
@@ -61,6 +63,12 @@ while the file stays unchanged and the pages are needed again at once. It also c
 | `mapping_starved_by_appends` | 144 s | 10 s |
 
 Sharing the pages and merging their bytes later was not tried, because SQLite's shared memory needs each store to be visible at once.
+
+## `O_TRUNC` and `truncate`
+
+Both send the same request, but only the first may stay unsaved until `close`. At first, any truncation to zero by a thread with an unused writable handle
+counted as `O_TRUNC`, so `truncate` could return unsaved. A time limit would only have made that rarer. Now a writable `open` expires the attributes. The permission check of
+`truncate` must ask for them again, while that of `O_TRUNC` precedes the `open`.
 
 ## Slow cases
 

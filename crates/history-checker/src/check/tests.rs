@@ -224,7 +224,7 @@ fn detects_a_mixed_read_that_overlaps_no_overwrite_in_place() {
         create_history(&[create_write("austin-0", 0, path, 1), create_write("austin-0", 10, path, 2), read], &[])
     };
     let path = "registers/austin-0.overwrite";
-    assert_detected(Check::AtomicContent, (path, 10, &[1, 2]), (path, 5, &[1, 2]), create);
+    assert_detected(Check::AtomicContent, (path, 10, &[1, 2][..]), (path, 5, &[1, 2][..]), create);
     for record_ids in [&[1, 2][..], &[1]] {
         assert_detected(Check::CloseToOpen, (path, 10, record_ids), (path, 20, record_ids), create);
         assert_detected(Check::AtomicContent, (path, 10, record_ids), (REGISTER, 10, record_ids), create);

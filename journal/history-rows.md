@@ -35,10 +35,25 @@ that compaction adds no key. The changed key fell into the gap before it, and sc
 fix covered only the gaps that a scan records, and missed those that a checkpoint shortens. For the same reason, a read takes all
 deltas of a row in one scan.
 
+## Cost
+
+The target was 5% of the CPU of `bench metadata`, and it is missed. These are three alternating runs of release builds on an idle machine, with
+three sites and `--rate 3000 --duration 20`. The first build differs only in that `derive_history` yields nothing.
+
+| | CPU for each operation, µs | Local p99, ms | Disk of all nodes afterwards |
+|---|---|---|---|
+| Without history rows | 764, 780, 783 | 6.8 to 8.2 | 3.1 GB |
+| With them | 825, 857, 870 (+9.9%) | 9.0 to 10.5 | 6.2 GB |
+
+From a profile of a debug build with a tenth of the initial entries I had estimated 4%, so the cost probably grows with the tree. In that
+profile `derive_history` took 0.45% of the nodes' CPU, all appends to the write buffer 1.6%, and all compaction 2.1%. No saving was tried.
+
 ## Open points
 
-- The CPU cost on `bench metadata` is not measured here. The limit is 5%. History rows count towards the write buffer, so checkpoints are
-  more frequent; that is the first thing to change if the limit is missed.
+- The next step is a profile of the full benchmark. Candidates are the compaction of the setup's history rows, which can continue into the
+  measurement, and the more frequent checkpoints: history rows count towards the write buffer.
+- A row that has never changed is stored twice. A creation timestamp in the live row would make its history row unnecessary, but the first change must
+  then copy the row, which is a read that followers do not make today.
 - The filter buffers the history of one row, and a read of a busy directory's header applies all its unfolded deltas on the event loop.
 - The collector scans the history of all files in addition to the live rows.
 - A merge path that writes sorted runs must store what `derive_history` yields.

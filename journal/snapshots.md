@@ -54,12 +54,18 @@ no snapshot has, which covers `tar`, `git clone`, `cp -a` and `rsync` into a new
 
 ## What failed
 
-A case with 4,500 files timed out, and I blamed `restore`. That took 0.75 s; `diff -r` through `.snapshot` took 42 s, with two calls for each
+A restoration of 100,000 files failed on a busy machine, probably with a timeout. One directory of 10,000 files took 17 s, ten times as long as the same number
+in small directories (debug build). After the split, each batch of 256 names locked rows on all shards. Ending a batch with its
+partition made every run time out, because the home shard still coordinated it. With a redirect to the partition's leader, and names in hash order,
+that directory takes 0.85 s.
+
+A case with 4,500 files and two shards also timed out, and I blamed `restore`. That took 0.75 s; `diff -r` through `.snapshot` took 42 s, with two calls for each
 path component (a debug build on a busy machine). The mount now reuses the attributes of a node that the kernel has. Letting the kernel cache
 them too made `cp -a` lose hard links: the reply to a lookup has the node's id as its inode number, and each path has its own node.
 
 ## Open points
 
+- A `CreateFiles` batch that another shard coordinates can outlast its transaction, for a reason that is not known. The redirect avoids that case.
 - At 600 TB a round of collection takes far more than the two minutes for which a write waits. Until marking is parallel, such a site needs
   a threshold of free space at which it evicts snapshots.
 - The audit for chunks without any replica covers only live files. A read of a snapshot fetches a lost chunk from another site.

@@ -100,6 +100,13 @@ pub fn validate_snapshot_name(name: &str) -> Result<(), Error> {
     is_valid.then_some(()).ok_or(Error::InvalidName)
 }
 
+/// Whether `name` has a form that a site gives to snapshots, and so is refused for a manual one.
+pub fn is_reserved_snapshot_name(name: &str) -> bool {
+    let is_scheduled =
+        name.bytes().map(|byte| if byte.is_ascii_digit() { b'0' } else { byte }).eq(*b"0000-00-00T0000Z");
+    is_scheduled || name.starts_with("retired-") || name.contains(".conflict-")
+}
+
 pub fn find_snapshot<'a>(snapshots: &'a [Snapshot], name: &[u8]) -> Option<&'a Snapshot> {
     snapshots.iter().find(|snapshot| snapshot.definition.name.as_bytes() == name)
 }

@@ -255,6 +255,8 @@ impl TreeCopy<'_> {
             Ok(())
         };
         run_concurrently(targets, FILE_CONCURRENCY, prepare_target).await?;
+        // A batch stays within one partition of a split directory.
+        creations.borrow_mut().sort_by_cached_key(|(target, _)| pandofs_protocol::NameHash::compute(&target.name));
         let (targets, copies): (Vec<_>, Vec<_>) = creations.take().into_iter().unzip();
         let (mut start, mut max_count) = (0, usize::MAX);
         while let Some(first) = targets.get(start) {

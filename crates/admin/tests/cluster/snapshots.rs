@@ -12,6 +12,7 @@ use pandofs_client::{AccessMask, AttributeChanges, Client, Credentials, Error, F
 use pandofs_progress::{get_site_position, retire_sites, wait_for_merges};
 use pandofs_protocol::{Call, MAX_MANUAL_SNAPSHOT_COUNT, Snapshot, SnapshotKind, find_snapshot};
 use pandofs_runtime::disk::Disk;
+use pandofs_runtime_sim::LinkConditions;
 use pandofs_server::NodeOptions;
 use pandofs_transport::{ShardId, SiteId};
 
@@ -385,7 +386,9 @@ fn concurrent_snapshots_with_one_name_are_both_kept() {
         for client in &clients {
             client.create_snapshot("name", None).await.unwrap();
             assert_eq!(client.create_snapshot("name", None).await, Err(NamespaceError::AlreadyExists.into()));
-            assert_eq!(client.create_snapshot("a/b", None).await, Err(NamespaceError::InvalidName.into()));
+            for name in ["a/b", "retired-munich", "2027-01-09T1705Z", "name.conflict-munich"] {
+                assert_eq!(client.create_snapshot(name, None).await, Err(NamespaceError::InvalidName.into()));
+            }
         }
         fixture.cluster.simulation.heal_network();
         fixture.cluster.wait_for_replication().await;
@@ -452,5 +455,31 @@ fn restorations_and_manual_snapshots_do_not_use_up_each_others_limit() {
         let mut remaining = client.list_snapshots().await.unwrap();
         remaining.retain(|snapshot| snapshot.definition.kind == SnapshotKind::Undo);
         assert_eq!(remaining, undo_snapshots[1..]);
+    });
+}
+
+#[test]
+fn restoring_into_a_split_directory_needs_no_round_trip_for_each_file() {
+    let mut options = NodeOptions::default();
+    options.namespace.split_threshold = 16;
+    run_test_with_sites(13, &["austin"], options, async |fixture| {
+        let (simulation, client) = (&fixture.cluster.simulation, fixture.create_admin(AUSTIN));
+        let paths = Vec::from_iter((0..400).map(|index| format!("d/{index}")));
+        let directory = client.create_directories(b"d", 0o755).await.unwrap();
+        for path in &paths {
+            client.write_file(path.as_bytes(), b"content").await.unwrap();
+        }
+        fixture.sleep(Duration::from_secs(2)).await;
+        let snapshot = client.create_snapshot("first", None).await.unwrap();
+        join_all(paths.iter().map(|path| remove_path(&client, path))).await;
+        assert!(fixture.create_client(AUSTIN).get_attributes(directory).await.unwrap().is_split);
+        // This client has yet to learn of the split.
+        let client = fixture.create_admin(AUSTIN);
+        let root = client.find_tree_file(Some(&snapshot), &[]).await.unwrap().unwrap();
+        simulation.set_lan_conditions(LinkConditions::with_delay(Duration::from_millis(5), Duration::ZERO));
+        let start = simulation.get_time();
+        assert_eq!(client.copy_tree(root, &[], false).await.unwrap().file_count, 400);
+        let duration = simulation.get_time() - start;
+        assert!(duration < Duration::from_secs(1), "{duration:?}");
     });
 }

@@ -135,8 +135,9 @@ impl Context {
         let reference = match self.resolve_snapshot_node(parent).await? {
             SnapshotNode::File(directory) => client.look_up_in_snapshot(&directory, name).await?,
             SnapshotNode::Index(live) => {
-                let snapshot = self.select_snapshot(|all| find_snapshot(all, &name).cloned()).await?;
-                client.enter_snapshot(&snapshot.ok_or(Errno::ENOENT)?, live.inode).await?
+                // Another mount can have just given the name to a new snapshot.
+                let snapshots = self.fetch_snapshots().await?;
+                client.enter_snapshot(find_snapshot(&snapshots, &name).ok_or(Errno::ENOENT)?, live.inode).await?
             }
         };
         let file = match self.mount.snapshots.find_file(parent, reference) {

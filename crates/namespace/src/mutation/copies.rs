@@ -35,10 +35,15 @@ pub(crate) fn validate_copies(CreateFiles { parent, files }: &CreateFiles) -> Re
 
 impl Mutation<'_, '_> {
     /// A transaction does not read its own writes. So the batch ends before a second name of one group, and a creation that
-    /// also changes another record runs alone.
+    /// also changes another record runs alone. It also ends with its partition: one that spans all shards can outlast its locks.
     pub(super) fn create_files(&mut self, CreateFiles { parent, files }: &CreateFiles) -> CallResult<Vec<Inode>> {
-        let mut groups = BTreeSet::new();
-        let files = files.iter().take_while(|file| groups.insert(NameHash::compute(&file.name).get_group_start()));
+        let (mut groups, shards, first_hash) = (BTreeSet::new(), self.state.shards, NameHash::compute(&files[0].name));
+        let is_split = self.lock_partition(*parent, first_hash)?.header.is_split;
+        let files = files.iter().take_while(|file| {
+            let hash = NameHash::compute(&file.name);
+            (!is_split || shards.get_partition_index(hash) == shards.get_partition_index(first_hash))
+                && groups.insert(hash.get_group_start())
+        });
         self.copy_inodes.resize(MAX_BATCH_FILE_COUNT, None);
         let results = Vec::from_iter(files.enumerate().map(|(index, file)| {
             *self.new_inode = self.copy_inodes[index];

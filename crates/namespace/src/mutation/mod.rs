@@ -282,15 +282,16 @@ impl Mutation<'_, '_> {
 
     /// Any leader can coordinate the call, but that of the entry's shard usually needs no other node.
     fn check_route(&self, call: &Call) -> CallResult<()> {
-        let (Call::Create(Create { parent, name, .. })
-        | Call::Unlink { parent, name }
-        | Call::UnlinkUnchanged { parent, name, .. }
-        | Call::MakeDirectory { parent, name, .. }
-        | Call::RemoveDirectory { parent, name, .. }
-        | Call::Link { parent, name, .. }
-        | Call::Rename(Rename { source_parent: parent, source_name: name, .. })) = call
-        else {
-            return Ok(());
+        let (parent, name) = match call {
+            Call::Create(Create { parent, name, .. })
+            | Call::Unlink { parent, name }
+            | Call::UnlinkUnchanged { parent, name, .. }
+            | Call::MakeDirectory { parent, name, .. }
+            | Call::RemoveDirectory { parent, name, .. }
+            | Call::Link { parent, name, .. }
+            | Call::Rename(Rename { source_parent: parent, source_name: name, .. }) => (parent, name),
+            Call::CreateFiles(batch) => (&batch.parent, &batch.files[0].name),
+            _ => return Ok(()),
         };
         let is_home = self.shard == self.state.shards.get_home_shard(*parent);
         if is_home && self.state.get_entry_shard(self.shard, *parent, NameHash::compute(name)) != self.shard {

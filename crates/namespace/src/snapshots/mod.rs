@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use pandofs_protocol::{
     Error, MAX_MANUAL_SNAPSHOT_COUNT, Reply, Snapshot, SnapshotCall, SnapshotDefinition, SnapshotKind, SnapshotStatus,
-    find_snapshot, validate_snapshot_name,
+    find_snapshot, is_reserved_snapshot_name, validate_snapshot_name,
 };
 use pandofs_runtime::HashSet;
 use pandofs_store::{SnapshotEvent, StoreError};
@@ -89,6 +89,7 @@ impl NamespaceService {
         lifetime: Option<Duration>,
     ) -> SnapshotResult<Reply> {
         validate_snapshot_name(name)?;
+        (!is_reserved_snapshot_name(name)).then_some(()).ok_or(Error::InvalidName)?;
         let (store, state, name, owner_uid) = (self.store.clone(), self.state.clone(), name.to_owned(), user.get_uid());
         let choose_event = move |snapshots: Vec<Snapshot>| {
             let snapshots = assign_distinct_names(snapshots, &state.site_names);

@@ -91,6 +91,12 @@ pub struct MountArguments {
 pub struct Lifetime(Option<Duration>);
 
 fn parse_name(text: &str) -> Result<String, String> {
+    if pandofs_protocol::is_reserved_snapshot_name(text) {
+        return Err(
+            "names that start with `retired-`, contain `.conflict-` or look like `2027-01-09T1705Z` are reserved"
+                .into(),
+        );
+    }
     validate_snapshot_name(text).map(|()| text.into()).map_err(|_| {
         format!("expected 1 to {MAX_SNAPSHOT_NAME_BYTES} bytes other than `.` and `..`, without `/`, control characters, and leading or trailing spaces")
     })

@@ -68,6 +68,7 @@ def check_copies(work_directory: Path) -> Result:
     refusals = [
         ("clone absent a", OWNER_UID, 2, "does not exist"),
         ("clone source absent/a", OWNER_UID, 2, "does not exist"),
+        ("clone source/large absent/", OWNER_UID, 2, "is not a directory"),
         ("clone source/large clone/large", OWNER_UID, 1, "overwrites nothing"),
         ("clone source source/rtl/a", OWNER_UID, 2, "is inside"),
         (f"clone source {munich}/a", OWNER_UID, 2, "not on the same mount"),

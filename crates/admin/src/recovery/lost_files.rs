@@ -241,6 +241,9 @@ impl Recovery<'_> {
         if previous.is_none_or(|(_, previous)| previous != lost_file) {
             (self.report)(lost_file);
         }
+        if file.attributes.is_immutable() {
+            client.record_tag_loss(&file.ancestors).await?;
+        }
         let new_content = content.as_ref().map_or(NewContent::EMPTY, CompleteVersion::to_new_content);
         let create_call = |epochs| {
             Call::Restore(Restore { expected, content: NewContent { epochs, ..new_content.clone() }, new_ownership })

@@ -280,10 +280,16 @@ impl TreeCopy<'_> {
             file.attributes.link_count == 1 || self.reused_inodes.borrow_mut().insert(file.attributes.inode)
         };
         if let Some(existing) = target.find_equal_file().filter(can_reuse) {
-            if self.copy_attributes(&target.source, existing).await? {
-                self.count_file(target);
+            match self.copy_attributes(&target.source, existing).await {
+                // The extended attributes of a read-only file cannot be changed, so it is replaced.
+                Err(Error::Namespace(NamespaceError::AccessDenied)) => {}
+                result => {
+                    if result? {
+                        self.count_file(target);
+                    }
+                    return Ok(Ok(existing.attributes.inode));
+                }
             }
-            return Ok(Ok(existing.attributes.inode));
         }
         let copy = target.to_copy()?;
         // A file is not given up for content that is unavailable.

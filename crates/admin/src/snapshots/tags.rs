@@ -3,7 +3,7 @@
 //! | Name in `/.tags` | Content |
 //! |---|---|
 //! | `NAME` | The tree of a tag |
-//! | `.record-INODE` | The [`TagRecord`] of the tag whose top directory is INODE, as JSON. Its owner has created the tag |
+//! | `.record-INODE` | The [`TagRecord`] of the tag whose top directory is INODE, as JSON. Its owner has created the tag. A retirement can add [`LOSS_XATTR`] |
 //! | `.incomplete-NUMBER` | A tree that is being created or deleted |
 //!
 //! A tree gets its name by a rename, as the last step. So no site shows a part of it, and it unites with no concurrent tag.
@@ -12,7 +12,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures_util::{StreamExt, TryStreamExt, stream};
-use pandofs_client::{Error, NamespaceError, expect_reply};
+use pandofs_client::{Error, NamespaceError, PathComponent, XattrMode, expect_reply};
 use pandofs_progress::{SITE_QUERY_TIMEOUT, SyncError, format_site_name, list_reported_positions};
 use pandofs_protocol::{
     Call, Credentials, FileKind, HistoryQuery, HistoryRecord, Inode, PRESENT, Rename, Snapshot, TAG_DIRECTORY_NAME,
@@ -25,8 +25,11 @@ use serde::{Deserialize, Serialize};
 use super::TreeFile;
 use super::tree::{DIRECTORY_CONCURRENCY, join_path};
 use crate::AdminClient;
+use crate::admin_client::ignore_inaccessible;
 
 const INCOMPLETE_PREFIX: &str = ".incomplete-";
+/// Marks the record of a tag of which a retirement has emptied a file.
+const LOSS_XATTR: &[u8] = b"user.lost-data";
 /// That of the snapshot which a creation reads, in case it is interrupted before it deletes it.
 const SNAPSHOT_LIFETIME: Duration = Duration::from_secs(24 * 3600);
 
@@ -169,6 +172,23 @@ impl AdminClient {
         Ok(tag)
     }
 
+    /// Marks the tag of a file whose directories from the root down are `ancestors`.
+    pub(crate) async fn record_tag_loss(&self, ancestors: &[PathComponent]) -> Result<(), Error> {
+        let [tags, top, ..] = ancestors else { return Ok(()) };
+        let Some(record) = self.find_record(tags.inode, top.inode).await? else { return Ok(()) };
+        self.to_tag_client().set_xattr(record, LOSS_XATTR, Bytes::new(), XattrMode::CreateOrReplace).await
+    }
+
+    /// Whether a retirement has emptied a file of the tag `top`.
+    pub(super) async fn has_lost_data(&self, tags: Inode, top: Inode) -> Result<bool, Error> {
+        let Some(record) = self.find_record(tags, top).await? else { return Ok(false) };
+        Ok(self.list_xattrs(record).await?.iter().any(|name| name == LOSS_XATTR))
+    }
+
+    async fn find_record(&self, tags: Inode, top: Inode) -> Result<Option<Inode>, Error> {
+        Ok(ignore_inaccessible(self.lookup(tags, format_record_name(top).as_bytes()).await)?.map(|each| each.inode))
+    }
+
     fn to_tag_client(&self) -> Self {
         Self::new(&self.with_credentials(Credentials { can_change_tags: true, ..self.get_credentials().clone() }))
     }
@@ -217,7 +237,11 @@ impl AdminClient {
             Err(error) if error.is_not_found() => None,
             result => serde_json::from_slice(&result?).ok(),
         };
-        Ok(Tag { name: name.into(), owner_uid, record, sites: self.list_tag_sites(top).await? })
+        let mut sites = self.list_tag_sites(top).await?;
+        if self.has_lost_data(tags, top).await? {
+            sites.iter_mut().for_each(|(_, is_complete)| *is_complete = false);
+        }
+        Ok(Tag { name: name.into(), owner_uid, record, sites })
     }
 
     /// See [`Tag::sites`].
@@ -287,7 +311,12 @@ impl AdminClient {
         while !level.is_empty() {
             for (path, file) in &level {
                 let hash = hash_file(path, file);
-                hashes.push(hash.ok_or_else(|| describe_file_error(path, NamespaceError::AccessDenied.to_string()))?);
+                hashes.push(hash.ok_or_else(|| {
+                    describe_file_error(
+                        if path.is_empty() { b"." } else { path },
+                        NamespaceError::AccessDenied.to_string(),
+                    )
+                })?);
             }
             let list_children = async |(path, directory): (Bytes, TreeFile)| {
                 let children = self.list_children(&directory).await?.into_iter();

@@ -171,3 +171,19 @@ fn a_clone_reads_its_source_from_a_snapshot() {
         assert_eq!(client.read_file(b"b/f").await.unwrap(), "old");
     });
 }
+
+#[test]
+fn the_owner_restores_the_extended_attributes_of_a_read_only_file() {
+    run_test(6, async |fixture| {
+        let user =
+            AdminClient::new(&fixture.create_client(AUSTIN).with_credentials(Credentials::new(5, 5, Vec::new())));
+        let inode = user.create_file(Inode::ROOT, b"f", 0o644, b"text").await.unwrap().inode;
+        let snapshot = user.create_snapshot("first", None).await.unwrap();
+        let expected = describe_tree(&user, "f").await;
+        user.set_xattr(inode, b"user.a", "1".into(), XattrMode::Create).await.unwrap();
+        user.set_attributes(inode, AttributeChanges { mode: Some(0o444), ..Default::default() }).await.unwrap();
+        let source = user.find_tree_file(Some(&snapshot), &split_path("f")).await.unwrap().unwrap();
+        assert_eq!(user.copy_tree(source, &split_path("f"), false).await.unwrap().failures, []);
+        assert_eq!(describe_tree(&user, "f").await, expected);
+    });
+}

@@ -182,5 +182,9 @@ fn a_tag_that_has_lost_data_with_its_site_fails_its_verification() {
         retire_munich(&fixture).await;
         assert_eq!(reader.read_file(b".tags/first/f").await.unwrap(), "");
         assert!(matches!(reader.verify_tag("first").await, Err(TagError::Changed { .. })));
+        assert_eq!(reader.list_tags().await.unwrap()[0].sites, [("austin".into(), false)]);
+        for (source, target) in [(".tags/first", "b"), (".tags/first/f", "g")] {
+            assert!(clone_path(&reader, source, target).await.failures[0].1.contains("has lost data"));
+        }
     });
 }

@@ -31,6 +31,10 @@ impl CloneCommand {
         let mut target_path = self.target.clone();
         if target_path.is_dir() {
             target_path.extend(self.source.file_name().or(source.path.file_name()));
+        } else if target_path.as_os_str().as_encoded_bytes().ends_with(b"/")
+            && !self.source.symlink_metadata()?.is_dir()
+        {
+            bail!(UsageError(format!("TARGET {target_path:?} ends with a slash, but is not a directory")));
         }
         ensure!(target_path.symlink_metadata().is_err(), "{target_path:?} exists, and a clone overwrites nothing");
         let target = TreePath::resolve(&target_path)?;

@@ -65,6 +65,9 @@ them too made `cp -a` lose hard links: the reply to a lookup has the node's id a
 
 ## Open points
 
+- `rm old; write new` on a nearly full disk gets `ENOSPC` although a scheduled snapshot holds `old`, because no sweep has reported that yet. A node
+  could defer writes whenever its site has a schedule, until a round that began with a full disk has found nothing to evict and nothing deferred.
+- A read of lost data in a snapshot searches for it until its timeout, even after the writer's retirement.
 - A `CreateFiles` batch that another shard coordinates can outlast its transaction, for a reason that is not known. The redirect avoids that case.
 - At 600 TB a round of collection takes far more than the two minutes for which a write waits. Until marking is parallel, such a site needs
   a threshold of free space at which it evicts snapshots.

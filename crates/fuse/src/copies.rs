@@ -1,6 +1,7 @@
 //! The control commands behind `pandofs clone` and `pandofs tag`. A path is a list of names, relative to the directory of the command.
 
 use bytes::Bytes;
+use futures_util::FutureExt;
 use pandofs_admin::{CopyReport, Tag, TagError};
 use pandofs_client::Inode;
 use serde::{Deserialize, Serialize};
@@ -44,10 +45,17 @@ impl Context {
             _ if self.mount.flags.is_read_only => return Err(TagError::Call(READ_ONLY_MESSAGE.into())),
             TagRequest::Create { name, source } => {
                 self.client.commit_all().await?;
-                client.create_tag(&name, directory, &source).await?
+                self.run_to_end(async move { client.create_tag(&name, directory, &source).await }).await?
             }
-            TagRequest::Delete { name } => client.delete_tag(&name).await?,
+            TagRequest::Delete { name } => self.run_to_end(async move { client.delete_tag(&name).await }).await?,
         };
         Ok(vec![tag])
+    }
+
+    /// `change` continues if the command is interrupted, so that it leaves no incomplete tree.
+    async fn run_to_end(&self, change: impl Future<Output = Result<Tag, TagError>> + 'static) -> Result<Tag, TagError> {
+        let change = change.boxed_local().shared();
+        self.client.get_runtime().spawn(change.clone().map(drop));
+        change.await
     }
 }

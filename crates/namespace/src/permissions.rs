@@ -105,6 +105,10 @@ impl User {
         self.credentials.has_owner_rights(ownership.uid)
     }
 
+    pub fn can_change_tags(&self) -> bool {
+        self.credentials.can_change_tags
+    }
+
     /// Fails if `ownership` is that of an inode in a tag.
     pub fn check_mutable(&self, ownership: Ownership) -> Result<(), Error> {
         if self.credentials.is_immutable(ownership) { Err(Error::Immutable) } else { Ok(()) }

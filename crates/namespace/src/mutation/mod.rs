@@ -207,6 +207,8 @@ impl Mutation<'_, '_> {
         // A release of locks must succeed, and readers need locks too.
         let is_exempt = || match call {
             Call::CommitFiles(commits) => commit_files::stores_no_data(commits),
+            // The deletion of a tag starts with a rename.
+            Call::Rename(_) => self.user.can_change_tags(),
             call => is_deletion || matches!(call, Call::SetLocks(_)),
         };
         // A retirement must succeed too, because nothing is purged before it.

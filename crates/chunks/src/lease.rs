@@ -96,9 +96,9 @@ impl Replicas {
         };
         let answers = BTreeMap::from_iter(join_all(nodes.into_iter().map(query_node)).await.into_iter().flatten());
         let chunk_nodes = &self.membership.get_map(site).chunk_nodes;
-        let count_silent = |indexes: &Vec<u16>| indexes.iter().filter(|index| !answers.contains_key(index)).count();
-        let mut node_sets = chunk_nodes.previous.iter().chain([&chunk_nodes.current]);
-        node_sets
+        let count_silent = |indexes: &[u16]| indexes.iter().filter(|index| !answers.contains_key(index)).count();
+        chunk_nodes
+            .list_sets()
             .all(|indexes| count_silent(indexes) < REPLICA_COUNT)
             .then(|| answers.into_values().flatten().collect())
     }

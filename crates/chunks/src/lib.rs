@@ -23,6 +23,7 @@ mod outage;
 mod placement;
 mod priority;
 mod protocol;
+mod quorum_write;
 mod replicas;
 mod restoration;
 mod rpc;

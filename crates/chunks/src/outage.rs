@@ -4,7 +4,6 @@ use std::rc::Rc;
 
 use pandofs_transport::{NodeId, OutageDetector, Target};
 
-use crate::placement::place_chunk;
 use crate::protocol::PutMessage;
 use crate::replicas::{QUORUM, RETRY_DELAY, Replicas};
 use crate::{ChunkClient, ChunkError};
@@ -16,7 +15,7 @@ impl ChunkClient {
     }
 
     pub(crate) async fn write_chunk(&self, message: &PutMessage) -> Result<(), ChunkError> {
-        let mut nodes = place_chunk(&self.replicas.membership, self.replicas.site, &message.chunk);
+        let mut nodes = self.replicas.list_write_nodes(&message.chunk);
         nodes.sort_unstable();
         self.run_write(Target::ChunkNodes(nodes), self.replicas.write_chunk(message)).await
     }

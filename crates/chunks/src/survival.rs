@@ -11,7 +11,7 @@ use pandofs_transport::{NodeId, SiteId};
 
 use crate::chunk::ChunkId;
 use crate::manifest::decode_page;
-use crate::placement::{list_chunk_nodes, list_members, list_previous_nodes, place_chunk};
+use crate::placement::{list_chunk_nodes, list_fallback_nodes, list_members, place_chunk};
 use crate::protocol::{MAX_BATCH_LENGTH, Subtree, list_subtrees};
 use crate::replicas::{QUORUM, Replicas};
 use crate::{ChunkClient, ChunkError, Manifest};
@@ -108,7 +108,7 @@ impl Replicas {
         let probe_node = |node| async move { Some(self.probe_node(node, vec![chunk]).await?[0]) };
         let probe_nodes = |nodes: Vec<NodeId>| join_all(nodes.into_iter().map(probe_node));
         let replicas = sites.iter().flat_map(|&site| self.list_replicas(site, &chunk));
-        if probe_nodes(replicas.collect()).await.contains(&Some(true)) {
+        if probe_nodes(replicas.clone().collect()).await.contains(&Some(true)) {
             return Ok(false);
         }
         // The number of silent chunk nodes, or `None` if a node holds the chunk.
@@ -138,8 +138,11 @@ impl Replicas {
             }
             Some(count_silent(list_chunk_nodes(&self.membership, site)))
         };
+        let responsive_replicas = replicas.filter(|&node| !self.rpc.check_suspect(node));
         match join_all(sites.iter().map(probe_site)).await.into_iter().collect::<Option<Vec<_>>>() {
             None => Ok(false),
+            // A spare can have handed the chunk over between two probes.
+            Some(_) if probe_nodes(responsive_replicas.collect()).await.contains(&Some(true)) => Ok(false),
             Some(silent_counts) if silent_counts.iter().all(|&count| count <= max_silent_count) => Ok(true),
             Some(_) => Err(ChunkError::Unavailable),
         }
@@ -150,7 +153,7 @@ impl Replicas {
         let list_current = |chunk: &_| place_chunk(&self.membership, self.site, chunk).to_vec();
         let chunks = self.omit_confirmed_chunks(chunks, list_current).await;
         let chunks =
-            self.omit_confirmed_chunks(chunks, |chunk| list_previous_nodes(&self.membership, self.site, chunk)).await;
+            self.omit_confirmed_chunks(chunks, |chunk| list_fallback_nodes(&self.membership, self.site, chunk)).await;
         // A chunk can have moved between those probes.
         self.omit_confirmed_chunks(chunks, list_current).await
     }

@@ -20,6 +20,7 @@
 //! address = "10.0.0.10:7100"
 //! data_address = "10.0.0.10:7101"
 //! data_directory = "/var/lib/pandofs" # optional
+//! rack = "a1"                         # optional, for all nodes of the site or none
 //!
 //! [[added_nodes.austin]]              # appended by `pandofs node add`, with the keys of a node
 //! ```
@@ -102,6 +103,8 @@ pub struct NodeConfig {
     pub data_address: String,
     /// Relative to the cluster directory unless it is absolute. The default is `data/NAME`.
     pub data_directory: Option<PathBuf>,
+    /// Nodes that can fail together. A site keeps the replicas of each shard and chunk in different racks.
+    pub rack: Option<String>,
     /// Set by `pandofs node add` if an earlier node has one of these addresses, and was removed.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub reuses_addresses: bool,
@@ -110,6 +113,11 @@ pub struct NodeConfig {
 impl NodeConfig {
     pub fn get_addresses(&self) -> NodeAddresses {
         NodeAddresses { metadata: self.address.clone(), data: self.data_address.clone() }
+    }
+
+    /// Letter case makes no difference between racks.
+    pub fn get_rack(&self) -> Option<String> {
+        self.rack.as_deref().map(str::to_ascii_lowercase)
     }
 
     pub fn has_any_address(&self, addresses: [&str; 2]) -> bool {

@@ -119,6 +119,29 @@ pub(crate) fn is_valid_machine_name(name: &str) -> bool {
         && !name.starts_with(['.', '-'])
 }
 
+fn check_racks(config: &ClusterConfig, site_index: usize, site: &SiteConfig) -> Result<(), Violation> {
+    let founding =
+        site.nodes.iter().enumerate().map(|(index, node)| (format!("sites.{site_index}.nodes.{index}"), node));
+    let added = config.added_nodes.get(&site.name).into_iter().flatten().enumerate();
+    let nodes = founding.chain(added.map(|(index, node)| (format!("added_nodes.{}.{index}", site.name), node)));
+    let racks = BTreeSet::from_iter(nodes.clone().filter_map(|(_, node)| node.get_rack()));
+    if racks.is_empty() {
+        return Ok(());
+    }
+    for (path, NodeConfig { name, rack, .. }) in nodes {
+        check_value(rack.is_some(), &format!("{path}.name"), || {
+            format!("node {name:?} has no rack, although other nodes of site {:?} have one", site.name)
+        })?;
+        let rack = rack.as_deref().unwrap_or_default();
+        check_value(is_valid_machine_name(rack), &format!("{path}.rack"), || {
+            format!("rack {rack:?} must be 1 to 64 letters, digits, '_', and after its first character '.' and '-'")
+        })?;
+    }
+    check_value(racks.len() >= REPLICA_COUNT, &format!("sites.{site_index}.name"), || {
+        format!("the number of racks of site {:?} is {}; expected at least {REPLICA_COUNT}", site.name, racks.len())
+    })
+}
+
 #[derive(Default)]
 struct Validator {
     seen_values: BTreeSet<(&'static str, String)>,
@@ -161,7 +184,7 @@ impl Validator {
             check_range(path, &format!("the number of nodes of site {site_name:?}"), node_count, NODE_COUNTS)?;
             nodes.iter().enumerate().try_for_each(|(index, node)| self.check_node(&format!("{path}.{index}"), node))?;
         }
-        Ok(())
+        config.sites.iter().enumerate().try_for_each(|(index, site)| check_racks(config, index, site))
     }
 
     fn check_site(&mut self, path: &str, site: &SiteConfig) -> Result<(), Violation> {

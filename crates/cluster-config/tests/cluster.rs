@@ -54,6 +54,26 @@ fn errors_name_the_line_and_the_cause() {
 }
 
 #[test]
+fn racks_are_given_for_all_nodes_of_a_site_or_none() {
+    let parse = |racks: [&str; 3]| {
+        let add_rack = |text: String, (index, rack): (usize, &str)| {
+            let name = format!("name = \"austin-{index}\"");
+            if rack.is_empty() { text } else { text.replace(&name, &format!("{name}\nrack = {rack:?}")) }
+        };
+        ClusterConfig::parse(&racks.into_iter().enumerate().fold(SAMPLE.to_owned(), add_rack))
+    };
+    assert_eq!(parse(["A1", "a2", "b"]).unwrap().sites[0].nodes[0].get_rack().unwrap(), "a1");
+    for (racks, expected) in [
+        (["a", "", "c"], "line 18: node \"austin-1\" has no rack, although other nodes of site \"austin\" have one"),
+        (["a", "A", "c"], "line 7: the number of racks of site \"austin\" is 2; expected at least 3"),
+        (["a 1", "b", "c"], "line 12: rack \"a 1\" must be 1 to 64 letters"),
+    ] {
+        let message = parse(racks).unwrap_err().to_string();
+        assert!(message.starts_with(expected), "{message:?} does not start with {expected:?}");
+    }
+}
+
+#[test]
 fn initialisation_writes_private_keys_and_never_overwrites() {
     let root = tempfile::tempdir().unwrap();
     let (path, source) = (root.path().join("cluster"), root.path().join("source.toml"));

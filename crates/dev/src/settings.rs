@@ -44,6 +44,8 @@ pub struct Settings {
     /// Per site, as is `mount_count`.
     pub node_count: u16,
     pub mount_count: u16,
+    #[serde(default)]
+    pub rack_count: Option<u16>,
     pub data_shard_count: u16,
     #[serde(default = "Layout::get_default_loop_count")]
     pub event_loop_count: u8,
@@ -56,6 +58,7 @@ pub struct SettingsRequest {
     pub site_count: Option<u16>,
     pub node_count: Option<u16>,
     pub mount_count: Option<u16>,
+    pub rack_count: Option<u16>,
     pub data_shard_count: Option<u16>,
     pub event_loop_count: Option<u8>,
     pub has_delay: Option<bool>,
@@ -81,6 +84,7 @@ impl Default for Settings {
             added_site_names: Vec::new(),
             node_count: 3,
             mount_count: 1,
+            rack_count: None,
             data_shard_count: DEFAULT_DATA_SHARD_COUNT,
             event_loop_count: Layout::get_default_loop_count(),
             conditions: Conditions {
@@ -114,6 +118,10 @@ impl Settings {
         format!("{}-{}", self.get_site_name(node.site), node.index)
     }
 
+    pub fn format_rack_name(&self, node: NodeId) -> Option<String> {
+        self.rack_count.map(|rack_count| format!("rack-{}", node.index % rack_count))
+    }
+
     /// Of the founding and the added sites.
     pub fn get_total_site_count(&self) -> usize {
         usize::from(self.site_count) + self.added_site_names.len()
@@ -141,6 +149,7 @@ impl SettingsRequest {
             added_site_names: base.added_site_names.clone(),
             node_count: self.node_count.unwrap_or(base.node_count),
             mount_count: self.mount_count.unwrap_or(base.mount_count),
+            rack_count: self.rack_count.or(base.rack_count),
             data_shard_count: self.data_shard_count.unwrap_or(base.data_shard_count),
             event_loop_count: self.event_loop_count.unwrap_or(base.event_loop_count),
             conditions: Conditions {
@@ -154,7 +163,7 @@ impl SettingsRequest {
         }
     }
 
-    /// The shape of a cluster is fixed at its creation. Its mounts and conditions can change while it is down.
+    /// The shape of a cluster is fixed at its creation. Its mounts, racks and conditions can change while it is down.
     pub(crate) fn apply_to_stored(&self, stored: &Settings, is_running: bool) -> Result<Settings, UsageError> {
         let settings = self.apply_to(stored);
         check_unchanged("--sites", settings.site_count, stored.site_count)?;
@@ -162,7 +171,7 @@ impl SettingsRequest {
         check_unchanged("--shards", settings.data_shard_count, stored.data_shard_count)?;
         check_unchanged("--loops", settings.event_loop_count.into(), stored.event_loop_count.into())?;
         if is_running && settings != *stored {
-            let message = "the cluster is running with other values of --mounts, --wan, --loss or --wan-mbit; \
+            let message = "the cluster is running with other values of --mounts, --racks, --wan, --loss or --wan-mbit; \
                            run `pandofs dev down` before changing them";
             return Err(UsageError(message.into()));
         }

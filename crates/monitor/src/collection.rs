@@ -165,6 +165,7 @@ impl SiteAnswers {
             lag,
             awaited_nodes: self.list_awaited_nodes(),
             degraded_shards: layout.list_shards().filter(is_degraded).collect(),
+            rack_dependent_shard_count: self.map.count_rack_dependent_shards(),
             unavailable_shards,
             silent_sites: list_names(|position| &position.silent_sites),
             blocking_sites: list_names(|position| &position.blocking_sites),
@@ -267,6 +268,7 @@ impl SiteAnswers {
                 .filter_map(find_name)
                 .collect(),
             has_outdated_cluster_file: status.is_some_and(|status| status.site_count < site_count),
+            rack: record.rack.clone(),
             replica_count: self.map.count_replicas(index),
             data: status.and_then(|status| status.chunks),
             disk: status.and_then(|status| status.disk_usage),

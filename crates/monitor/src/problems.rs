@@ -220,6 +220,12 @@ fn list_site_problems(site: &SiteReport, now: f64) -> Vec<Problem> {
         let description = format!("one failure from losing the leader: {shards}");
         problems.push(create_problem(severity, description, "Stop no other node of the site."));
     }
+    if let shard_count @ 1.. = site.rack_dependent_shard_count {
+        let description = format!("shards with two replicas in one rack: {shard_count}");
+        let action =
+            "Wait while they move. If this lasts, start or add nodes until three racks have one with free space.";
+        problems.push(create_problem(Healthy, description, action));
+    }
     if site.is_importing {
         let description = "fetches the file data of its import, so it protects no other site yet".into();
         problems.push(create_problem(Healthy, description, "`pandofs sync --cluster DIR` waits for the data."));

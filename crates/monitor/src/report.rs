@@ -52,6 +52,8 @@ pub struct SiteReport {
     pub awaited_nodes: Vec<String>,
     /// The shards that have a leader, but would lose it with one more replica.
     pub degraded_shards: Vec<ShardId>,
+    /// The shards that have two replicas in one rack.
+    pub rack_dependent_shard_count: usize,
     /// The sites from which no message has arrived directly for some seconds.
     pub silent_sites: Option<Vec<String>>,
     /// The sites whose acknowledgement garbage collection has awaited for some seconds.
@@ -116,6 +118,8 @@ pub struct NodeReport {
     pub unreachable_nodes: Vec<String>,
     /// Whether its cluster file lacks a site that its own site knows.
     pub has_outdated_cluster_file: bool,
+    /// That in the site's map.
+    pub rack: Option<String>,
     pub replica_count: usize,
     pub data: Option<ChunkStatus>,
     pub disk: Option<DiskUsage>,

@@ -387,6 +387,7 @@ fn a_process_whose_nodes_are_all_gone_finds_a_new_one_in_the_cluster_file() {
             address,
             data_address,
             data_directory: None,
+            rack: None,
             reuses_addresses: false,
         };
         let node = cluster.directory.append_node(site, &config).unwrap();
@@ -410,6 +411,7 @@ fn a_node_finds_an_added_node_through_another_site_but_adopts_only_the_map_of_it
             address,
             data_address,
             data_directory: None,
+            rack: None,
             reuses_addresses: false,
         };
         let path = cluster.directory.get_path().join(CLUSTER_FILE_NAME);

@@ -35,6 +35,7 @@ pub struct LoopResources {
 
 #[derive(Clone, Debug, Default)]
 pub struct NodeOptions {
+    pub rack: Option<String>,
     pub consensus: ConsensusOptions,
     pub balancer: BalancerOptions,
     pub store: StoreOptions,
@@ -77,8 +78,17 @@ pub fn start_metadata_loop(resources: LoopResources, options: NodeOptions) -> Re
     }
     let tables = ScrubbedTables::Replicas { router: router.clone(), node: address.node };
     router.runtime.spawn(run_scrub(router.runtime.clone(), engine, tables));
-    StatusService { router, address, consensus: consensus.clone(), chunks, disk, disk_monitor, latencies }
-        .register_handler();
+    StatusService {
+        router,
+        address,
+        rack: options.rack,
+        consensus: consensus.clone(),
+        chunks,
+        disk,
+        disk_monitor,
+        latencies,
+    }
+    .register_handler();
     Ok(consensus)
 }
 

@@ -13,7 +13,7 @@ use std::time::Duration;
 use std::{env, thread};
 
 use futures_util::future::{Either, select};
-use pandofs_cluster_config::{ClusterConfig, ClusterDirectory};
+use pandofs_cluster_config::{ClusterConfig, ClusterDirectory, NodeConfig};
 use pandofs_runtime::SharedRuntime;
 use pandofs_runtime::codec::encode;
 use pandofs_runtime::counters::read_counters;
@@ -137,7 +137,8 @@ impl NodeHost<'_> {
             let report_counters = |Request { responder, .. }| responder(Ok(encode(&read_counters())));
             resources.network.register_handler(Service::Counters, Rc::new(report_counters));
         }
-        let options = create_loop_options(self.cluster.get_config());
+        let rack = self.cluster.get_config().find_node(self.node).and_then(NodeConfig::get_rack);
+        let options = NodeOptions { rack, ..create_loop_options(self.cluster.get_config()) };
         let consensus = start_metadata_loop(resources, options)?;
         if is_first_loop {
             tracing::info!(node = self.cluster.get_node_name(self.node), "node started");

@@ -31,6 +31,8 @@ pub struct NodeStatus {
     pub uptime: Duration,
     /// The number of sites in the node's cluster file.
     pub site_count: usize,
+    /// The node's rack in that file.
+    pub rack: Option<String>,
     pub consensus: ConsensusStatus,
     /// The nodes of any site that this one needs, and does not hear or reaches only through another.
     pub unreachable_nodes: BTreeSet<NodeId>,
@@ -64,6 +66,7 @@ async fn request_status<T: DeserializeOwned>(
 pub(crate) struct StatusService {
     pub router: Rc<ShardRouter>,
     pub address: LoopAddress,
+    pub rack: Option<String>,
     pub consensus: Rc<Consensus>,
     pub chunks: Rc<ChunkClient>,
     pub disk: Arc<dyn Disk>,
@@ -118,6 +121,7 @@ impl StatusService {
             program_version: env!("CARGO_PKG_VERSION").into(),
             uptime,
             site_count: router.layout.sites.len(),
+            rack: self.rack.clone(),
             consensus,
             unreachable_nodes,
             disk_usage: disk_usage.await,

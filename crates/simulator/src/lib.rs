@@ -80,7 +80,10 @@ pub fn run_seed(seed: u64) -> Outcome {
         tracing::info!("{scenario:?}");
         simulation.set_wan_bandwidth(scenario.wan_megabits_per_second);
         let recorder = Recorder::install(scenario.list_lasting_sites());
-        let cluster = SimulatedCluster::start(simulation, scenario.layout.clone(), scenario.options.clone()).await;
+        let get_rack =
+            scenario.has_racks.then_some((|node: pandofs_transport::NodeId| (node.index % 3).to_string()) as _);
+        let (layout, options) = (scenario.layout.clone(), scenario.options.clone());
+        let cluster = SimulatedCluster::start_in_racks(simulation, layout, options, get_rack).await;
         let workloads = Workloads::create(&cluster, &scenario).await;
 
         let end_time = simulation.get_time() + scenario.fault_duration;

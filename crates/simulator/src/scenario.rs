@@ -43,6 +43,8 @@ pub struct Scenario {
     pub ends_with_power_loss: bool,
     /// Whether the run continues until no tombstone is left.
     pub waits_for_collection: bool,
+    /// Whether the nodes of each site are in three racks, so that replicas move during the first faults.
+    pub has_racks: bool,
     /// Whether the sites create, read and delete named snapshots during the faults.
     pub takes_snapshots: bool,
 }
@@ -70,6 +72,7 @@ impl Scenario {
         let choose_lasting_site =
             || SiteId(random.generate_index(site_count - usize::from(site_change.is_some())) as u16);
         Self {
+            has_racks: node_count > 3 && random.generate_bool(50),
             layout,
             site_change,
             register_site: random.generate_bool(30).then(choose_lasting_site),

@@ -6,6 +6,7 @@ mod layout;
 mod map_polling;
 mod membership;
 mod network;
+mod node_set;
 mod outage;
 mod request_limit;
 mod router;
@@ -16,6 +17,7 @@ pub use membership::{ChangeError, MapCache, MapChange, Membership};
 pub use network::{
     CallError, Caller, Handler, MAX_MESSAGE_BYTES, Network, Plane, Request, Responder, Role, Service, SharedNetwork,
 };
+pub use node_set::NodeSet;
 pub use outage::{OutageDetector, Target};
 pub use pandofs_types::{NodeId, ShardId, SiteId};
 pub use request_limit::{MAX_CLIENT_REQUEST_COUNT, RequestLimit};

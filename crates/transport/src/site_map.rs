@@ -8,7 +8,7 @@ use std::time::Duration;
 use pandofs_runtime::HashMap;
 use serde::{Deserialize, Serialize};
 
-use crate::{Layout, Plane, REPLICA_COUNT, ShardId, SiteId};
+use crate::{Layout, NodeSet, Plane, REPLICA_COUNT, ShardId, SiteId};
 
 /// The limit on the nodes that a site has ever had.
 pub const MAX_NODE_COUNT: usize = 1024;
@@ -44,6 +44,7 @@ impl NodeAddresses {
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(from = "StoredNode", into = "StoredNode")]
 pub struct NodeRecord {
     pub name: String,
     /// `None` for a node of the layout, which is in every copy of the cluster file.
@@ -51,6 +52,39 @@ pub struct NodeRecord {
     pub state: NodeState,
     /// The last [`ChunkNodes::epoch`] for which the node has reported that it has nothing left to hand over.
     pub chunk_epoch: u64,
+    /// The last one that the node has reported from its cluster file. Nodes of one rack can fail together.
+    pub rack: Option<String>,
+}
+
+type StoredNode = (String, StoredLocation, NodeState, u64);
+
+/// The first two variants are the encoding of an `Option`, which formats 1 to 3 store.
+#[derive(Serialize, Deserialize)]
+enum StoredLocation {
+    None,
+    Addresses(NodeAddresses),
+    Rack(Option<NodeAddresses>, String),
+}
+
+impl From<StoredNode> for NodeRecord {
+    fn from((name, location, state, chunk_epoch): StoredNode) -> Self {
+        let (addresses, rack) = match location {
+            StoredLocation::None => (None, None),
+            StoredLocation::Addresses(addresses) => (Some(addresses), None),
+            StoredLocation::Rack(addresses, rack) => (addresses, Some(rack)),
+        };
+        Self { name, addresses, state, chunk_epoch, rack }
+    }
+}
+
+impl From<NodeRecord> for StoredNode {
+    fn from(NodeRecord { name, addresses, state, chunk_epoch, rack }: NodeRecord) -> Self {
+        let location = match rack {
+            Some(rack) => StoredLocation::Rack(addresses, rack),
+            None => addresses.map_or(StoredLocation::None, StoredLocation::Addresses),
+        };
+        (name, location, state, chunk_epoch)
+    }
 }
 
 /// One node's tenure of one rank of a shard.
@@ -135,14 +169,21 @@ impl Placement {
     }
 }
 
-/// The sets of nodes over which chunks are placed. Each has at least [`REPLICA_COUNT`] indexes, in ascending order.
+/// The sets of nodes over which chunks are placed. Each has at least [`REPLICA_COUNT`] nodes.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ChunkNodes {
     /// Increases whenever `current` changes, and when a dead node returns.
     pub epoch: u64,
-    pub current: Vec<u16>,
+    pub current: NodeSet,
     /// Earlier sets, newest first. They are dropped when every active or draining node has reported `epoch`.
-    pub previous: Vec<Vec<u16>>,
+    pub previous: Vec<NodeSet>,
+}
+
+impl ChunkNodes {
+    /// The current set, and then the previous ones.
+    pub fn list_sets(&self) -> impl Iterator<Item = &NodeSet> {
+        [&self.current].into_iter().chain(&self.previous)
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -163,6 +204,7 @@ impl SiteMap {
             addresses: None,
             state: NodeState::Active,
             chunk_epoch: 0,
+            rack: None,
         };
         // Each shard goes to the three nodes with the least load, and is led by the one of those that leads least.
         let [mut replica_loads, mut leader_loads] = [(); 2].map(|()| vec![0; node_count.into()]);
@@ -217,10 +259,26 @@ impl SiteMap {
         self.placements.iter().filter(|placement| placement.replica_move.is_some()).count()
     }
 
+    /// The replicas of `placement`, other than that at `rank`, which are in the rack of `node_index`.
+    pub fn count_rack_mates(&self, placement: &Placement, rank: usize, node_index: u16) -> usize {
+        let find_rack = |index: u16| self.find_node(index)?.rack.as_ref();
+        let others = placement.replicas.iter().enumerate().filter(|&(other, _)| other != rank);
+        find_rack(node_index)
+            .map_or(0, |rack| others.filter(|(_, each)| find_rack(each.node_index) == Some(rack)).count())
+    }
+
+    /// The shards that would lose their quorum with one rack.
+    pub fn count_rack_dependent_shards(&self) -> usize {
+        let is_dependent = |placement: &&Placement| {
+            (0..REPLICA_COUNT)
+                .any(|rank| self.count_rack_mates(placement, rank, placement.replicas[rank].node_index) > 0)
+        };
+        self.placements.iter().filter(is_dependent).count()
+    }
+
     /// Whether the site depends on the node for no shard and no chunk.
     pub fn is_vacant(&self, node_index: u16) -> bool {
-        let mut chunk_sets = self.chunk_nodes.previous.iter().chain([&self.chunk_nodes.current]);
-        self.count_replicas(node_index) == 0 && !chunk_sets.any(|nodes| nodes.contains(&node_index))
+        self.count_replicas(node_index) == 0 && !self.chunk_nodes.list_sets().any(|nodes| nodes.contains(&node_index))
     }
 
     /// Whether no replica and no chunk is moving.
@@ -230,7 +288,7 @@ impl SiteMap {
 
     /// Whether all indexes are in range, so that no use of a map from the network can panic.
     pub fn is_valid(&self, layout: &Layout) -> bool {
-        let is_valid_set = |nodes: &Vec<u16>| {
+        let is_valid_set = |nodes: &NodeSet| {
             nodes.len() >= REPLICA_COUNT
                 && nodes.is_sorted_by(|first, second| first < second)
                 && nodes.iter().all(|&index| self.find_node(index).is_some())
@@ -238,6 +296,6 @@ impl SiteMap {
         self.nodes.len() <= MAX_NODE_COUNT
             && self.placements.len() == layout.list_shards().count()
             && self.placements.iter().all(|placement| placement.is_valid(self.nodes.len()))
-            && self.chunk_nodes.previous.iter().chain([&self.chunk_nodes.current]).all(is_valid_set)
+            && self.chunk_nodes.list_sets().all(is_valid_set)
     }
 }

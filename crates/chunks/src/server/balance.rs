@@ -5,6 +5,8 @@
 //! empty or old), when the site's nodes change, and after each scrub. The node then reports to the topology
 //! leader that it has nothing left to hand over. It stores the map first, so that a restart does not take it back to an
 //! earlier placement epoch.
+//!
+//! A spare offers each chunk that it has taken to its homes at once. If one of those does not answer, a pass follows when it does.
 
 use std::cell::{Cell, RefCell};
 use std::collections::{BTreeMap, BTreeSet};
@@ -21,6 +23,7 @@ use super::store::Store;
 use crate::ChunkError;
 use crate::chunk::{ChunkId, Fingerprint};
 use crate::placement::{list_members, place_chunk};
+use crate::protocol::MAX_BATCH_LENGTH;
 use crate::replicas::Replicas;
 
 /// What one node sends.
@@ -62,13 +65,17 @@ impl Balancer {
     }
 
     pub fn is_balanced(&self) -> bool {
-        self.balanced_epoch.get() == Some(self.get_map().chunk_nodes.epoch) && !self.store.needs_balancing.get()
+        self.balanced_epoch.get() == Some(self.get_map().chunk_nodes.epoch) && !self.has_new_work()
+    }
+
+    fn has_new_work(&self) -> bool {
+        self.store.needs_balancing.get() || !self.store.misplaced_chunks.borrow().is_empty()
     }
 
     /// The nodes that keep this one from being balanced. `None` while a pass is due or running.
     pub fn list_failed_nodes(&self) -> Option<BTreeSet<NodeId>> {
         let (epoch, nodes) = self.last_pass.borrow().clone()?;
-        let is_current = epoch == self.get_map().chunk_nodes.epoch && !self.store.needs_balancing.get();
+        let is_current = epoch == self.get_map().chunk_nodes.epoch && !self.has_new_work();
         is_current.then(|| if self.is_balanced() { BTreeSet::new() } else { nodes })
     }
 
@@ -90,6 +97,7 @@ impl Balancer {
         loop {
             let (start, map) = (runtime.get_monotonic_time(), self.get_map());
             let is_retry_due = start >= retry_time && failed_nodes.iter().any(|&node| !rpc.check_suspect(node));
+            let misplaced_chunks = self.store.misplaced_chunks.take();
             if self.store.needs_balancing.take() || is_retry_due || pass_epoch != map.chunk_nodes.epoch {
                 self.balanced_epoch.set(None);
                 self.last_pass.take();
@@ -101,6 +109,15 @@ impl Balancer {
                 self.last_pass.replace(Some((pass_epoch, failed_nodes.clone())));
                 let end = runtime.get_monotonic_time();
                 retry_time = end + RETRY_DELAY.max(end - start);
+            } else if !misplaced_chunks.is_empty() {
+                self.balanced_epoch.set(None);
+                self.last_pass.take();
+                for chunks in misplaced_chunks.chunks(MAX_BATCH_LENGTH) {
+                    let find_record = |chunk: &ChunkId| Some((*chunk, self.store.index.find_record(chunk)?));
+                    self.balance_records(&Vec::from_iter(chunks.iter().filter_map(find_record)), &mut failed_nodes)
+                        .await;
+                }
+                self.last_pass.replace(Some((pass_epoch, failed_nodes.clone())));
             }
             // A dead node is among the chunk nodes only if there is no spare. Its return starts a new epoch.
             let is_dead = |node: &NodeId| map.find_node(node.index).is_some_and(|node| node.state == NodeState::Dead);

@@ -376,7 +376,8 @@ mod tests {
 
     #[test]
     fn site_map_row_has_its_stored_encoding() {
-        let create_node = |state, addresses| NodeRecord { name: "n".into(), addresses, state, chunk_epoch: 6 };
+        let create_node =
+            |state, addresses| NodeRecord { name: "n".into(), addresses, state, chunk_epoch: 6, rack: None };
         let addresses = NodeAddresses { metadata: "m".into(), data: "d".into() };
         let replicas = [1, 2, 3].map(|node_index| Replica { node_index, generation: 4 });
         let replica_moves = [
@@ -393,7 +394,7 @@ mod tests {
                 create_node(NodeState::Removed, None),
             ],
             placements: replica_moves.map(|replica_move| Placement { replicas, leader_rank: 2, replica_move }).into(),
-            chunk_nodes: ChunkNodes { epoch: 8, current: vec![1, 2, 3], previous: vec![vec![0, 1, 2]] },
+            chunk_nodes: ChunkNodes { epoch: 8, current: (1..4).collect(), previous: vec![(0..3).collect()] },
         };
         let stored: [&[u8]; 8] = [
             &[9, 4, 1, b'n', 1, 1, b'm', 1, b'd', 0, 6],

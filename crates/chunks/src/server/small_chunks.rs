@@ -11,7 +11,6 @@ use pandofs_runtime::HashSet;
 use super::wan::Wan;
 use crate::ChunkError;
 use crate::chunk::ChunkId;
-use crate::placement::place_chunk;
 use crate::protocol::{MAX_BATCH_BYTES, Purpose, Request, encode_message};
 use crate::replicas::Replicas;
 
@@ -46,7 +45,7 @@ pub async fn ship_batch(
     for fetched in join_all(absent.map(fetch_chunk)).await {
         match fetched {
             Ok((chunk, data)) => {
-                let mut nodes = place_chunk(&replicas.membership, replicas.site, &chunk);
+                let mut nodes = replicas.list_write_nodes(&chunk);
                 nodes.sort_unstable();
                 groups.entry(nodes).or_default().push((chunk, data));
             }
@@ -57,7 +56,7 @@ pub async fn ship_batch(
     let writes = groups.into_iter().map(async |(nodes, group)| {
         let (chunks, parts): (Vec<_>, Vec<_>) = group.iter().map(|(chunk, data)| (*chunk, &data[..])).unzip();
         let payload = encode_message(&Request::Put { chunks: chunks.clone(), epoch, placement_epoch }, &parts);
-        replicas.write_quorum(nodes, &payload).await.map_or_else(|_| Vec::new(), |()| chunks)
+        replicas.write_quorum(|_| nodes, &payload).await.map_or_else(|_| Vec::new(), |()| chunks)
     });
     let stored: HashSet<_> = join_all(writes).await.into_iter().flatten().collect();
     result.map(|()| holder_counts.into_iter().map(|(chunk, _)| chunk).filter(|chunk| !stored.contains(chunk)).collect())

@@ -25,7 +25,7 @@ async fn list_stored_bytes(cluster: &Cluster) -> Vec<u64> {
 }
 
 fn publish_nodes(cluster: &Cluster, process: &Process, epoch: u64, current: &[u16]) {
-    let chunk_nodes = ChunkNodes { epoch, current: current.to_vec(), previous: Vec::new() };
+    let chunk_nodes = ChunkNodes { epoch, current: current.iter().copied().collect(), previous: Vec::new() };
     let map = SiteMap { version: epoch, chunk_nodes, ..SiteMap::create_initial(&cluster.layout, HOME) };
     let membership = Membership::new(process.get_runtime(), process.get_network(), cluster.layout.clone());
     membership.publish_map(HOME, Rc::new(map));

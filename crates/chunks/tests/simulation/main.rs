@@ -9,3 +9,4 @@ mod durability;
 mod editor;
 mod limited_links;
 mod shipping;
+mod spares;

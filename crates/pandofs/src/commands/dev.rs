@@ -113,6 +113,9 @@ pub struct UpCommand {
     /// Nodes per site [default: 3]
     #[arg(long, value_name = "N", value_parser = value_parser!(u16).range(REPLICA_COUNT as i64..=1024))]
     nodes: Option<u16>,
+    /// Racks per site, to which the nodes are assigned in turn [default: none]
+    #[arg(long, value_name = "N", value_parser = value_parser!(u16).range(REPLICA_COUNT as i64..=1024))]
+    racks: Option<u16>,
     /// Data shards per site [default: 12]
     #[arg(long, value_name = "N", value_parser = value_parser!(u16).range(1..=4096))]
     shards: Option<u16>,
@@ -199,6 +202,7 @@ impl UpCommand {
         let request = SettingsRequest {
             site_count: self.sites,
             node_count: self.nodes,
+            rack_count: self.racks,
             mount_count: self.mounts,
             data_shard_count: self.shards,
             event_loop_count: self.loops,

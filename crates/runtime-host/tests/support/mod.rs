@@ -30,6 +30,7 @@ impl TestCluster {
                 address: reserve_address(),
                 data_address: reserve_address(),
                 data_directory: None,
+                rack: None,
                 reuses_addresses: false,
             });
             SiteConfig { name: site.into(), gateway: None, is_added: false, nodes: nodes.collect() }

@@ -11,7 +11,7 @@ pub fn apply_change(map: &SiteMap, change: &MapChange, caller_index: Option<u16>
         MapChange::AddNode { node_index, ref name, ref addresses } => {
             // The balancer activates the node when it first answers, so that nothing is placed on it before then.
             let addresses = Some(addresses.clone());
-            let node = NodeRecord { name: name.clone(), addresses, state: NodeState::Dead, chunk_epoch: 0 };
+            let node = NodeRecord { name: name.clone(), addresses, state: NodeState::Dead, chunk_epoch: 0, rack: None };
             add_node(&mut changed, node_index, node)?;
         }
         MapChange::DrainNode { node_index } => {

@@ -136,6 +136,7 @@ impl Balancer {
             *silence = if status.is_some() { Duration::ZERO } else { *silence + elapsed };
             Observation {
                 is_disk_failing: status.as_ref().is_some_and(|status| !status.disk_health.failures.is_empty()),
+                rack: status.as_ref().and_then(|status| status.rack.clone()),
                 status: status.map(|status| status.consensus),
                 has_timed_out: *silence >= self.options.dead_node_timeout,
                 was_recently_full: full_time.is_some_and(|time| start < time + FULL_DISK_BACKOFF),

@@ -46,6 +46,7 @@ fn observe_node(map: &SiteMap, node_index: u16, is_dead: bool) -> Observation {
     let status = ConsensusStatus { groups: groups.collect(), sessions: vec![0], ..ConsensusStatus::default() };
     Observation {
         status: (!is_dead).then_some(status),
+        rack: None,
         is_disk_failing: false,
         has_timed_out: is_dead,
         was_recently_full: false,
@@ -292,4 +293,26 @@ fn unsafe_changes_are_refused() {
     let map = apply_change(&run_until_stable(map, &[]), &remove, None).unwrap();
     assert_refused(&map, create_addition(0), "never reused");
     assert!(run_until_stable(map, &[]).is_vacant(0));
+}
+
+fn create_map_with_racks(node_count: u16, rack_size: u16) -> SiteMap {
+    let mut map = create_map(node_count);
+    (0..).zip(&mut map.nodes).for_each(|(index, node): (u16, _)| node.rack = Some((index / rack_size).to_string()));
+    map
+}
+
+#[test]
+fn replicas_move_to_different_racks_and_return_there_after_a_rebuild() {
+    for (node_count, rack_size) in [(6, 2), (7, 3), (9, 3), (12, 3), (40, 10)] {
+        let initial = create_map_with_racks(node_count, rack_size);
+        assert!(initial.count_rack_dependent_shards() > 0);
+        let map = run_until_stable(initial, &[]);
+        assert_eq!(map.count_rack_dependent_shards(), 0, "{node_count} nodes");
+        assert_eq!(run_until_stable(map.clone(), &[0]).count_rack_dependent_shards(), 0, "{node_count} nodes");
+
+        let rack = Vec::from_iter(0..rack_size);
+        let rebuilt = run_until_stable(map, &rack);
+        assert!(rack.iter().all(|&index| rebuilt.is_vacant(index)), "{node_count} nodes");
+        assert_eq!(run_until_stable(rebuilt, &[]).count_rack_dependent_shards(), 0, "{node_count} nodes");
+    }
 }

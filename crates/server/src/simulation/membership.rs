@@ -42,6 +42,7 @@ impl SimulatedCluster {
             administrator: self.simulation.start_administrator().create_router(layout.clone()),
             layout,
             options: self.options.clone(),
+            get_rack: self.get_rack.clone(),
             nodes: self.nodes.clone(),
             this: this.clone(),
         });

@@ -2,7 +2,7 @@
 
 mod membership;
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
 use std::rc::{Rc, Weak};
 use std::sync::Arc;
@@ -72,6 +72,9 @@ impl NodeStorage {
     }
 }
 
+/// The rack of each node in the cluster file.
+type RackFunction = fn(NodeId) -> String;
+
 /// The nodes of a layout. Inject network faults through [`Self::simulation`], and process faults through
 /// [`Self::get_process`].
 pub struct SimulatedCluster {
@@ -80,6 +83,7 @@ pub struct SimulatedCluster {
     /// A router with the administrator's certificate, which partitions between sites do not affect.
     pub administrator: Rc<ShardRouter>,
     options: NodeOptions,
+    get_rack: Cell<Option<RackFunction>>,
     nodes: RefCell<BTreeMap<NodeId, (Process, NodeStorage)>>,
     /// The metadata event loops of the last process of each node that has started them.
     loops: Rc<RefCell<BTreeMap<NodeId, Vec<Weak<Consensus>>>>>,
@@ -90,6 +94,16 @@ pub struct SimulatedCluster {
 impl SimulatedCluster {
     /// Starts all nodes with empty storage, and returns when every shard has three voters and a leader, and every site sends its writes.
     pub async fn start(simulation: &Simulation, layout: Layout, options: NodeOptions) -> Rc<Self> {
+        Self::start_in_racks(simulation, layout, options, None).await
+    }
+
+    /// Like [`Self::start`]. Replicas can still be moving to different racks when it returns.
+    pub async fn start_in_racks(
+        simulation: &Simulation,
+        layout: Layout,
+        options: NodeOptions,
+        get_rack: Option<RackFunction>,
+    ) -> Rc<Self> {
         let layout = Rc::new(layout);
         let administrator = simulation.start_administrator().create_router(layout.clone());
         let (simulation, nodes, loops) = (simulation.clone(), RefCell::default(), Rc::default());
@@ -98,6 +112,7 @@ impl SimulatedCluster {
             layout,
             administrator,
             options,
+            get_rack: Cell::new(get_rack),
             nodes,
             loops,
             engine_runtimes: Rc::default(),
@@ -115,6 +130,11 @@ impl SimulatedCluster {
             wait_for_verification(&cluster.administrator, sites).await;
         }
         cluster
+    }
+
+    /// Applies to the processes that start from now on.
+    pub fn set_racks(&self, get_rack: RackFunction) {
+        self.get_rack.set(Some(get_rack));
     }
 
     /// The nodes that have been started and are not removed.
@@ -210,7 +230,8 @@ impl SimulatedCluster {
                 engine: Arc::new(engine.map_err(|cause| ServerError::Io { path: "engine".into(), cause })?),
             })
         };
-        let (options, own_process, own_storage) = (self.options.clone(), process.clone(), storage.clone());
+        let options = NodeOptions { rack: self.get_rack.get().map(|get_rack| get_rack(node)), ..self.options.clone() };
+        let (own_process, own_storage) = (process.clone(), storage.clone());
         let (is_log_corrupted, started_loops) = (storage.has_corrupted_log(), self.loops.clone());
         process.get_runtime().spawn(async move {
             let result = async {

@@ -14,7 +14,7 @@ use futures_util::{Stream, StreamExt};
 use pandofs_transport::{NodeId, REPLICA_COUNT, SiteId};
 
 use crate::chunk::ChunkId;
-use crate::placement::{list_members, list_previous_nodes, place_chunk};
+use crate::placement::{list_fallback_nodes, list_members, place_chunk};
 use crate::protocol::{Reply, Request, encode_message};
 use crate::replicas::Replicas;
 use crate::server::store::Store;
@@ -61,7 +61,7 @@ async fn ask_relay(replicas: &Replicas, relay: NodeId, chunk: ChunkId) -> (Optio
 }
 
 fn list_placed_nodes(replicas: &Replicas, site: SiteId, chunk: &ChunkId) -> Vec<NodeId> {
-    [&place_chunk(&replicas.membership, site, chunk)[..], &list_previous_nodes(&replicas.membership, site, chunk)]
+    [&place_chunk(&replicas.membership, site, chunk)[..], &list_fallback_nodes(&replicas.membership, site, chunk)]
         .concat()
 }
 

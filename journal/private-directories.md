@@ -90,3 +90,8 @@ a stream whose request a partition has dropped continues only after 10 s.
 - A writer of a file with over eight links names only the first link's directory. If that is private, a racing `ln` restricts the file
   although another link is public.
 - Operations of formats 1 to 3 have no context, so a backlog from before the upgrade is checked only for lost and undone moves.
+- **A write counts from the moment it is saved.** If a remote move of a file arrives while all racing writes are still in a mount, the later commit has observed the
+  move, and nothing is restricted. The merge could treat a write delegation on a moved file as a racing write. It must then tell a holder with unsaved edits from an
+  idle one, or a deliberate `mv` after `sync` is restricted, and the commit must repeat the unpublished restriction. This follows from reading, and has no test.
+- **A move that is undone and then restored** is restricted by each site that has shown it undone. A site that merges all three moves at once sees no race, and shows
+  the directory until that restriction arrives. Closing it takes an operation that states the undoing before the site's next write. It has no test either.

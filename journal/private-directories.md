@@ -65,6 +65,12 @@ every deliberate move out of that directory.
 The cost of the search is not well measured. `measure_topology_shard` with 30,000 directories and calls, half of them moves, ran four times each way, in a debug
 build on a busy machine. A merged operation took 7.6, 20.0, 12.7 and 8.4 µs of the leader's event loop with the search and its rows, and 7.9, 16.0, 8.3 and 8.5 without.
 
+## Edits that are not yet saved
+
+A mount keeps writes for up to 5 s. If a remote move of their file arrives meanwhile, their commit has observed the move, and no site found a race
+(`unsaved_private_write_stays_private`). The merge now treats a delegation that is not idle as a racing write. An idle one does not count, or a deliberate `mv` just after
+`close` and `sync` would be restricted. Only the writer's site can find this race, so each write of a restricted file repeats the restriction in its own transaction.
+
 ## Checks
 
 `exposure_histories.rs` computes who can read each content from paths and modes alone, after every call and merge of a random history.
@@ -90,8 +96,7 @@ a stream whose request a partition has dropped continues only after 10 s.
 - A writer of a file with over eight links names only the first link's directory. If that is private, a racing `ln` restricts the file
   although another link is public.
 - Operations of formats 1 to 3 have no context, so a backlog from before the upgrade is checked only for lost and undone moves.
-- **A write counts from the moment it is saved.** If a remote move of a file arrives while all racing writes are still in a mount, the later commit has observed the
-  move, and nothing is restricted. The merge could treat a write delegation on a moved file as a racing write. It must then tell a holder with unsaved edits from an
-  idle one, or a deliberate `mv` after `sync` is restricted, and the commit must repeat the unpublished restriction. This follows from reading, and has no test.
-- **A move that is undone and then restored** is restricted by each site that has shown it undone. A site that merges all three moves at once sees no race, and shows
-  the directory until that restriction arrives. Closing it takes an operation that states the undoing before the site's next write. It has no test either.
+- **A move that is undone and then restored** (`restored_move_keeps_private_write`). Each site that has shown the move undone restricts the directory when it is restored.
+  But the site whose move breaks the cycle never undoes it. To that site, a later narrowing of the former parent has observed the departure, so it finds no race, and shows
+  the content until the other site's restriction arrives. There are two ways to close it, and neither was built. A site that undoes a move could publish that before its next
+  narrowing, which needs a new operation. Or a narrowing could omit from its context the moves that are undone below it, which needs an index of those on the topology shard.

@@ -40,4 +40,14 @@ because readers need the former places while chunks move.
 The map is in the middle of a log batch, so it could not end in extensions. The racks are in an appended variant and in the unused bits of the node indexes,
 which leaves the encoding of a map without racks unchanged.
 
-RESULTS
+## Checks
+
+With 2 of 12 nodes killed, a write of 256 MiB gives `EIO` on 0.3.0, and now succeeds (`large_write_succeeds_beside_two_dead_nodes`). In simulated tests, a new client writes a
+file of 375 chunks within 2 s beside two or four killed or paused nodes of eight, and all chunks end on their homes. A site of nine nodes loses each of its three racks in turn, whose
+nodes return with an empty, an old and their own disk. Half of the simulator's sites with over three nodes have racks, but only 1 of its first 200 seeds wrote to a spare.
+
+## Open points
+
+- The collector and the audit still count silent nodes without regard to racks. So with a rack of three or more nodes down, no file data is freed until they are declared dead.
+- A node finds its relay at another site among three consecutive nodes. If those share the failed rack, it asks the chunk's nodes directly, which takes more connections.
+- Nothing was measured on 40 nodes, nor the cost of the three further reads after a miss.

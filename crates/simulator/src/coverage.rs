@@ -4,7 +4,7 @@
 pub const PROBES: &[(&str, u64)] = &[
     ("chunks.missing_replica_sent", 200),
     ("chunks.outdated_placement_refused", 200),
-    ("chunks.write_sent_to_spare", 2000),
+    ("chunks.write_sent_to_spare", 5000),
     ("client.cache_hit", 200),
     ("client.commit_outdated", 5000),
     ("client.files_committed_together", 5000),

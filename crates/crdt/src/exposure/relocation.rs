@@ -51,7 +51,7 @@ impl Relocation {
 
 impl FileRecord {
     /// The directories of the loaded visible links.
-    pub(super) fn list_parents(&self) -> Parents {
+    pub fn list_parents(&self) -> Parents {
         if let ([link], []) = (&self.links[..], &self.tombstones[..]) {
             return smallvec![link.location.parent];
         }
@@ -111,6 +111,18 @@ impl FileRecord {
                     .extend(last_parents.filter_map(|sources| Relocation::new(inode, &sources, target, &causes)));
             }
         }
+    }
+
+    /// The relocation by the merged link at `timestamp` of edits that this site has made in `previous_parents`, and has yet to save.
+    /// Their commit will have observed the link, so no other site can find that race.
+    pub fn list_edit_relocations(
+        &self,
+        inode: Inode,
+        previous_parents: &Parents,
+        timestamp: Timestamp,
+    ) -> Vec<Relocation> {
+        let added = self.list_visible_links().into_iter().filter(|link| link.timestamp == timestamp);
+        added.filter_map(|link| Relocation::new(inode, previous_parents, link.location.parent, &[timestamp])).collect()
     }
 
     /// The races of the placement at `timestamp` with the others of its link. They count without a write, because an open

@@ -138,6 +138,11 @@ impl FileLeaders {
         self.leaders[shard.to_index()].borrow().clone().ok_or(StoreError::NotLeader { leader_index: None })
     }
 
+    /// Whether a mount of this site can have unsaved edits of the file `inode`, whose home is `shard`.
+    pub fn is_edited(&self, shard: ShardId, inode: Inode) -> bool {
+        self.get_leader(shard).ok().is_none_or(|leader| leader.get_machine().is_edited(inode))
+    }
+
     pub fn observe_writes(&self, shard: ShardId, writes: &WriteBatch) {
         let Ok(leader) = self.get_leader(shard) else { return };
         for write in writes.iter() {

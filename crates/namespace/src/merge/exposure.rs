@@ -37,6 +37,8 @@ pub(super) type OperationContexts = HashMap<(Inode, Timestamp), OperationContext
 /// Step 0 on a data shard.
 pub(super) struct FileRelocations {
     contexts: OperationContexts,
+    /// The files that the cut links or moves, and that can have unsaved edits.
+    edited_files: HashSet<Inode>,
     relocations: Vec<Relocation>,
     /// The writes to files of which only some links were loaded.
     partial_writes: Vec<(Inode, Timestamp)>,
@@ -45,14 +47,27 @@ pub(super) struct FileRelocations {
 }
 
 impl FileRelocations {
-    pub fn new(contexts: OperationContexts) -> Self {
-        Self { contexts, relocations: Vec::new(), partial_writes: Vec::new(), ownerships: BTreeMap::new() }
+    pub fn new(state: &NodeState, shard: ShardId, operations: &[Operation], contexts: OperationContexts) -> Self {
+        let links = operations.iter().filter(|each| matches!(each.change, Change::File(FileChange::Link { .. })));
+        let edited_files =
+            links.map(|each| each.inode).filter(|&inode| state.file_leaders.is_edited(shard, inode)).collect();
+        Self {
+            contexts,
+            edited_files,
+            relocations: Vec::new(),
+            partial_writes: Vec::new(),
+            ownerships: BTreeMap::new(),
+        }
     }
 
     pub fn apply_operation(&mut self, record: &mut FileRecord, operation: &Operation) {
         let &Operation { inode, stamp, change: Change::File(ref change), .. } = operation else { return };
         let (context, previous_count) = (self.contexts.get(&(inode, stamp.timestamp)), self.relocations.len());
+        let edited_parents = self.edited_files.contains(&inode).then(|| record.list_parents());
         record.merge_change(inode, stamp, change, context, &mut self.relocations);
+        if let Some(parents) = edited_parents {
+            self.relocations.extend(record.list_edit_relocations(inode, &parents, stamp.timestamp));
+        }
         let is_partial_write =
             matches!(change, FileChange::Write { .. }) && context.is_some() && record.overflow.unloaded_link_count > 0;
         self.partial_writes.extend(is_partial_write.then_some((inode, stamp.timestamp)));

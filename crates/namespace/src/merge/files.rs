@@ -50,8 +50,10 @@ pub(super) async fn apply_plans(
     let (timestamp, horizon) = (step.generate_timestamp(), state.get_stable_timestamps(shard).horizon);
     let parts = plans.into_iter().zip(key_counts).map(|(Plan { operations, headers, contexts, .. }, key_count)| {
         let mut outbox = Outbox::with_headers(state, shard, headers);
-        let (mut output, values) =
-            (Output::new(timestamp, horizon, contexts), values.by_ref().take(key_count).collect());
+        let (mut output, values) = (
+            Output::new(timestamp, horizon, FileRelocations::new(state, shard, &operations, contexts)),
+            values.by_ref().take(key_count).collect(),
+        );
         move || (output.apply_prefetched(&operations, values, &mut outbox), output, outbox.encode_messages())
     });
     let (mut outbox, mut discarded_moves) = (Outbox::new(state, shard), Vec::new());
@@ -174,7 +176,7 @@ struct Output {
 }
 
 impl Output {
-    fn new(timestamp: u64, xattr_horizon: u64, contexts: OperationContexts) -> Self {
+    fn new(timestamp: u64, xattr_horizon: u64, relocations: FileRelocations) -> Self {
         let (writes, changed_copies, discarded_moves, inherited_access, claim_changes) = Default::default();
         let totals = FileTotals::new(timestamp);
         Self {
@@ -185,7 +187,7 @@ impl Output {
             discarded_moves,
             touches: TouchLog::default(),
             inherited_access,
-            relocations: FileRelocations::new(contexts),
+            relocations,
             claim_changes,
         }
     }

@@ -34,6 +34,16 @@ fn create_directory_operation(inode: Inode, stamp: Stamp, restrictions: &Restric
     Operation { inode, stamp, touched_parents: [None; 2], change: Change::RestrictDirectory(restrictions.clone()) }
 }
 
+/// Adds the restrictions of the file `inode` to `plan`, which writes it. If only this site has found the race, the others must not
+/// get the content first.
+pub(super) fn repeat_file_restrictions(plan: &mut Plan, inode: Inode) {
+    let record = plan.files.iter().find(|update| update.inode == inode).filter(|_| !plan.operations.is_empty());
+    let restrictions = record.map(|update| update.after.attributes.ownership.get_restrictions());
+    if let Some(restrictions) = restrictions.filter(|each| each.find_effective().is_some()).cloned() {
+        append_file_change(plan, inode, get_next_stamp(plan), |_| FileChange::Restrict(restrictions));
+    }
+}
+
 impl Mutation<'_, '_> {
     /// The context with which `operation`, which is part of `plan`, is published. Stores its [`PathChange`], if it is one.
     pub(super) fn record_operation_context(

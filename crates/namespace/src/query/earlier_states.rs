@@ -42,11 +42,13 @@ impl NamespaceService {
         };
         if length > MAX_HISTORY_QUERY_LENGTH {
             return Err(Error::InvalidArgument.into());
-        } else if shard == ShardId::TOPOLOGY {
-            self.wait_for_topology().await?;
         }
         // This waits for the transactions that have been acknowledged, but are not yet applied here.
         self.store.reads.read_as_of(shard, self.store.router.clock.generate_timestamp(), |_| ()).await?;
+        // A merge can detach the topology during any later wait.
+        if shard == ShardId::TOPOLOGY {
+            self.wait_for_topology().await?;
+        }
         let (table, retention) = (self.state.get_table(shard), self.store.shards.get_retention(shard));
         let mut reader = StateReader { table: &table, retention: &retention, records: Vec::new(), byte_count: 0 };
         let mut rest = query.clone();

@@ -105,6 +105,10 @@ impl FileState {
         Self { holding: Some(holding), ..Self::new(inode) }
     }
 
+    pub fn is_edited(&self) -> bool {
+        self.holding.as_ref().is_some_and(|holding| !holding.is_idle())
+    }
+
     pub fn is_unused(&self) -> bool {
         let has_calls = !self.queue.is_empty() || !self.readers.is_empty() || self.lock_demand_end.is_some();
         self.holding.is_none() && !has_calls && !self.is_changing_row

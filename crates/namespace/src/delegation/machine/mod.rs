@@ -304,6 +304,11 @@ impl Machine {
         recalled_at.map_or(Duration::ZERO, |time| time + self.timeouts.flush)
     }
 
+    /// Whether the holder of the delegation of `inode` can have unsaved edits.
+    pub fn is_edited(&self, inode: Inode) -> bool {
+        self.files.get(&inode).is_some_and(|file| file.is_edited())
+    }
+
     pub fn has_watches(&self) -> bool {
         !self.watches.is_empty()
     }

@@ -11,8 +11,8 @@ use std::time::Duration;
 
 use pandofs_crdt::Inode;
 use pandofs_protocol::{
-    Call, Credentials, HANDLE_LEASE_TIME, HANDLE_RENEWAL_INTERVAL, HandleRenewal, HandleTicket, Reply, Request,
-    Response, is_directory_inode,
+    Acquisition, Call, Credentials, HANDLE_LEASE_TIME, HANDLE_RENEWAL_INTERVAL, HandleRenewal, HandleTicket, Reply,
+    Request, Response, is_directory_inode,
 };
 use pandofs_runtime::HashMap;
 use pandofs_store::{Store, StoreError};
@@ -161,7 +161,15 @@ impl NamespaceService {
 
     /// Leases the file of `response`, if its home is `shard`. Any other is left to the client's next renewal.
     pub fn lease_opened_file(&self, shard: ShardId, ticket: HandleTicket, response: &Response) {
-        if let Response::Reply(Reply::File(file)) | Response::Leased(Ok(Reply::File(file)), _) = response
+        let file = match response {
+            Response::Reply(reply) | Response::Leased(Ok(reply), _) => match reply {
+                Reply::File(file) => Some(file),
+                Reply::Acquisition(Acquisition::Granted(grant)) => grant.visible.as_ref(),
+                _ => None,
+            },
+            _ => None,
+        };
+        if let Some(file) = file
             && self.state.shards.get_home_shard(file.attributes.inode) == shard
         {
             let renewal = HandleRenewal { shard, ticket, complete_before: 0, inodes: vec![file.attributes.inode] };

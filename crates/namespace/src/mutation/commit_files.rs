@@ -50,6 +50,8 @@ pub(super) struct Commit {
     pub opened_at: u64,
     pub base: VersionId,
     pub version: NewVersion,
+    /// See [`CommitFacts::has_other_reader`].
+    pub has_other_reader: bool,
 }
 
 /// A delegation whose epoch a commit has named.
@@ -235,7 +237,13 @@ impl Mutation<'_, '_> {
                 version.content.mtime = raise_time(version.content.mtime)?;
             }
         }
-        Ok(Commit { inode: file.file.inode, opened_at: file.file.opened_at, base, version })
+        Ok(Commit {
+            inode: file.file.inode,
+            opened_at: file.file.opened_at,
+            base,
+            version,
+            has_other_reader: facts.has_other_reader,
+        })
     }
 
     /// Serves the targets other than [`CommitTarget::File`]. Returns no attributes if it has only recreated an ancestor.

@@ -301,10 +301,10 @@ impl FileState {
         batch.add_writer(user, kind == EditKind::WriteBack);
         batch.uninformed_handles.extend(handle);
         (batch.last_number, batch.ctime) = (stamp.number, stamp.time.max(last_ctime.add_nanoseconds(1)));
-        (batch.is_mtime_explicit, batch.last_truncation) = (false, None);
+        batch.last_truncation = None;
         batch.keeps_base |= keeps_base || self.keeps_next_base;
         if kind != EditKind::WriteBack || !batch.shows_times {
-            batch.mtime = stamp.time;
+            (batch.mtime, batch.is_mtime_explicit) = (stamp.time, false);
         }
         batch.may_continue_append = kind == EditKind::LongAppend;
         batch.shows_times |= kind != EditKind::WriteBack;

@@ -26,7 +26,12 @@ impl Client {
             let is_opening = table.opening_ids.borrow().contains_key(&id);
             let is_answered_early = match recall.kind {
                 RecallKind::DropPages => is_opening,
-                RecallKind::Refresh => is_opening || table.get_buffer(id).is_some_and(|buffer| buffer.is_acquiring()),
+                RecallKind::Refresh => {
+                    is_opening
+                        || table
+                            .get_buffer(id)
+                            .is_some_and(|buffer| buffer.is_acquiring() && !buffer.lock_state().handles.has_reader())
+                }
                 _ => false,
             };
             if is_answered_early {

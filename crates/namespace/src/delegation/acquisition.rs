@@ -84,7 +84,7 @@ impl NamespaceService {
         drop(reader);
         if row.is_some() {
             let leases = self.store.reads.recall_key(shard, get_inode_key(inode).lease, request.lease_holder);
-            try_join(leases, leader.wait_for_watchers(inode, Some(holder), Machine::find_page_wait)).await?;
+            try_join(leases, leader.wait_for_watchers(inode, Some(holder), Machine::list_page_recalls)).await?;
         }
         let values =
             session.filter(|_| inode == request.file.inode).map(|session| self.lease_file(shard, user, inode, session));

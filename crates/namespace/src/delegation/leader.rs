@@ -100,15 +100,16 @@ impl FileLeader {
         self.check_active()
     }
 
-    /// Returns once `find_wait` finds no watcher of `inode` other than `author`.
+    /// Waits for the recalls that `list_recalls` finds now. Those of later changes could keep it waiting forever.
     pub(super) async fn wait_for_watchers(
         &self,
         inode: Inode,
         author: Option<HolderId>,
-        find_wait: fn(&Machine, Inode, Option<HolderId>, Duration) -> Option<Wait>,
+        list_recalls: fn(&Machine, Inode, Option<HolderId>) -> Vec<(HolderId, Sequence)>,
     ) -> Result<(), StoreError> {
+        let recalls = list_recalls(&self.get_machine(), inode, author);
         loop {
-            let Some(wait) = find_wait(&self.get_machine(), inode, author, self.get_time()) else { return Ok(()) };
+            let Some(wait) = self.get_machine().find_watcher_wait(&recalls, self.get_time()) else { return Ok(()) };
             self.wait_for_signal(wait, wait.deadline).await?;
         }
     }
@@ -169,7 +170,7 @@ impl FileLeaders {
         Some(Box::pin(async move {
             for inode in inodes {
                 // The proposal of a deposed leader fails anyway.
-                let _ = leader.wait_for_watchers(inode, author, Machine::find_page_wait).await;
+                let _ = leader.wait_for_watchers(inode, author, Machine::list_page_recalls).await;
             }
         }))
     }

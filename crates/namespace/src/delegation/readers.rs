@@ -110,7 +110,7 @@ impl NamespaceService {
         let Ok(leader) = self.state.file_leaders.get_leader(shard) else { return };
         for inode in inodes {
             // The change is committed, and the watchers of a deposed leader compare versions with the next.
-            let _ = Box::pin(leader.wait_for_watchers(inode, author, Machine::find_refresh_wait)).await;
+            let _ = Box::pin(leader.wait_for_watchers(inode, author, Machine::list_refreshes)).await;
         }
     }
 }

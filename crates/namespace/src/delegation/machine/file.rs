@@ -118,8 +118,9 @@ impl FileState {
         self.holding.as_ref().map(|holding| holding.row)
     }
 
-    pub fn has_waiter(&self, holder: HolderId) -> bool {
-        self.queue.iter().any(|waiter| waiter.candidate.holder == holder)
+    /// Whether `holder` waits for the delegation only to write. Its grant then follows each change, which spares it a refresh.
+    pub fn has_waiting_writer(&self, holder: HolderId) -> bool {
+        self.queue.iter().any(|waiter| waiter.candidate.holder == holder && !waiter.candidate.may_map)
     }
 
     pub fn is_mapped_by_other(&self, holder: Option<HolderId>) -> bool {

@@ -233,7 +233,8 @@ impl Machine {
                         self.watches.recall_pages(inode, author, &mut self.sessions, context);
                     }
                     let file = self.files.get(&inode);
-                    let is_exempt = |holder| Some(holder) == author || file.is_some_and(|file| file.has_waiter(holder));
+                    let is_exempt =
+                        |holder| Some(holder) == author || file.is_some_and(|file| file.has_waiting_writer(holder));
                     self.watches.refresh_watchers(inode, is_exempt, &mut self.sessions, context);
                     if let Some(file) = self.files.get_mut(&inode).filter(|_| changes_content) {
                         file.record_commit(author);
@@ -317,23 +318,19 @@ impl Machine {
         self.watches.list_inodes(lock)
     }
 
-    /// For a watcher of `inode`, other than `author`, that is still expected to drop its pages.
-    pub fn find_page_wait(&self, inode: Inode, author: Option<HolderId>, now: Duration) -> Option<Wait> {
-        self.find_watcher_wait(self.watches.list_page_recalls(inode), author, now)
+    /// The recalls of pages for which a change of `inode` by `author` waits.
+    pub fn list_page_recalls(&self, inode: Inode, author: Option<HolderId>) -> Vec<(HolderId, Sequence)> {
+        self.watches.list_page_recalls(inode).filter(|&(holder, _)| Some(holder) != author).collect()
     }
 
-    /// The same for a refresh.
-    pub fn find_refresh_wait(&self, inode: Inode, author: Option<HolderId>, now: Duration) -> Option<Wait> {
-        self.find_watcher_wait(self.watches.list_awaited_refreshes(inode), author, now)
+    /// The same for refreshes.
+    pub fn list_refreshes(&self, inode: Inode, author: Option<HolderId>) -> Vec<(HolderId, Sequence)> {
+        self.watches.list_awaited_refreshes(inode).filter(|&(holder, _)| Some(holder) != author).collect()
     }
 
-    fn find_watcher_wait(
-        &self,
-        recalls: impl Iterator<Item = (HolderId, Sequence)>,
-        author: Option<HolderId>,
-        now: Duration,
-    ) -> Option<Wait> {
-        recalls.filter(|&(holder, _)| Some(holder) != author).find_map(|(holder, sequence)| {
+    /// Returns `None` once each of `recalls` is served or has timed out.
+    pub fn find_watcher_wait(&self, recalls: &[(HolderId, Sequence)], now: Duration) -> Option<Wait> {
+        recalls.iter().find_map(|&(holder, sequence)| {
             let deadline = self.sessions.get_wait_start(holder, sequence)? + self.timeouts.watcher;
             (now < deadline).then_some(Wait { signal: Signal::Served(holder), deadline })
         })

@@ -170,10 +170,17 @@ fn a_stopped_watcher_delays_changes_once() {
     let (mut fixture, watcher) = (Fixture::new(false), HolderId(2));
     [FILE, Inode(8)].into_iter().for_each(|inode| fixture.watch_file(inode, watcher, 1));
     fixture.announce_change(FILE, true);
-    fixture.now = fixture.machine.find_page_wait(FILE, None, fixture.now).unwrap().deadline;
+    fixture.now = fixture
+        .machine
+        .find_watcher_wait(&fixture.machine.list_page_recalls(FILE, None), fixture.now)
+        .unwrap()
+        .deadline;
     assert_eq!(fixture.now, LeaderTimeouts::default().watcher);
     fixture.announce_change(Inode(8), true);
-    assert_eq!(fixture.machine.find_page_wait(Inode(8), None, fixture.now), None);
+    assert_eq!(
+        fixture.machine.find_watcher_wait(&fixture.machine.list_page_recalls(Inode(8), None), fixture.now),
+        None
+    );
     assert_eq!(fixture.serve_recalls(watcher), [RecallKind::DropPages, RecallKind::Refresh].repeat(2));
 }
 
@@ -195,7 +202,7 @@ fn many_watchers_are_refreshed_once_a_second_and_never_awaited() {
         if step < 25 {
             fixture.announce_change(FILE, false);
         }
-        assert_eq!(fixture.machine.find_refresh_wait(FILE, None, fixture.now), None);
+        assert_eq!(fixture.machine.find_watcher_wait(&fixture.machine.list_refreshes(FILE, None), fixture.now), None);
         refresh_count += fixture.serve_recalls(HolderId(2)).len();
         fixture.now += Duration::from_millis(100);
     }

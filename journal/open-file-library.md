@@ -62,7 +62,7 @@ read under the lock. It had been harmless while the verdict on an edit was taken
 | An evicted holder truncated a file under the next holder's lock | It released its lock by itself, and so had no lock to lose when it learnt of the eviction. | A release needs a confirmed delegation too. That costs a round trip if the last confirmation is older than 2 s. |
 | A counter under `flock` lost increments after an eviction | The stores under a lock that the holder had granted itself were left to the return of the delegation, however late. And a new lock was granted before the pages of the evicted buffer were gone. | Those stores are committed 0.5 s after the release, as in 0.3.0, and a lock waits for the pages. A commit at each release would cost SQLite a log write for each lock. |
 | `close` timed out while another site saved the file in a loop | A commit waited for the latest refresh of each watcher, and each merge sent a later one. | It waits only for those that exist when it ends. |
-| A mapping faulted on a page that another mount had saved | A mount that waited for the delegation got no refresh, or answered it at once. | That holds only for a mount that waits to write, and has no reader. The faults fell from 498 of 1,652 accesses to 1 of 2,145. |
+| A mapping faulted on a page that another mount had saved | A mount that waited for the delegation got no refresh, or answered it at once. | That holds only for a mount that waits to write, and has no reader. The faults fell from 498 of 1,652 accesses to 1 of 2,145. That one followed a mount's first open, which started no watch. |
 | An equal save made an unrelated later append leave a conflict copy | The duty to keep the base passed to the next commit of any handle. | The duty ends when another client replaces that base, and the handle stays outdated until a commit has really kept one. Leaving the duty to that handle alone lost a version (`equal_save_lets_editor_drop_unread_version`). |
 | A truncation failed on full disks | It waited for the failed uploads of the bytes that it removes. | It waits for no upload. |
 | Two handles of a kept conflict copy fenced each other | One edited under the delegation of its former inode. | The first edit after a change of inode waits for a confirmation. |

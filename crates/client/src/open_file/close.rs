@@ -6,6 +6,7 @@ use std::rc::Rc;
 
 use futures_util::future::{join, join_all};
 use pandofs_protocol::limits::MAX_GROUP_COMMIT_COUNT;
+use tokio::sync::oneshot;
 
 use super::acquisition::Caller;
 use super::buffer::{Activity, Buffer};
@@ -188,6 +189,17 @@ impl Client {
         }
         let returns = batches.values().flatten().map(|buffer| buffer.wait_until(|| !buffer.is_committing.get()));
         let _ = self.get_runtime().run_with_timeout(self.get_timeouts().stall, join_all(returns)).await;
+    }
+
+    /// Call before the program exits with open files. Other writers would otherwise wait for the eviction of this client.
+    pub async fn return_delegations(&self) {
+        let (sender, receiver) = oneshot::channel();
+        let buffers = self.shared.open_files.list_all_buffers();
+        self.get_runtime().spawn(async move {
+            let returns = buffers.iter().filter_map(|buffer| Some(buffer.return_delegation(buffer.get_epoch()?)));
+            drop(sender.send(join_all(returns).await));
+        });
+        drop(self.get_runtime().run_with_timeout(self.get_timeouts().stall, receiver).await);
     }
 
     /// Returns the delegations and ends the watches of closed files now, so that no other client waits for this one after its exit.

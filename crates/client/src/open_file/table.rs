@@ -164,6 +164,11 @@ impl Client {
         self.shared.connection.holder.set(holder);
     }
 
+    /// Declares that handles will get [page caches](super::File::attach_cache), so that the first open starts a watch too.
+    pub fn enable_page_caches(&self) {
+        self.shared.open_files.uses_page_caches.set(true);
+    }
+
     /// Tells which threads belong to one process, for [`ClientTimeouts::first_write`]. By default all do.
     pub fn set_process_comparison(&self, is_same_process: ProcessComparison) {
         self.shared.open_files.is_same_process.get_or_init(|| is_same_process);

@@ -105,7 +105,7 @@ impl FileLeader {
         &self,
         inode: Inode,
         author: Option<HolderId>,
-        list_recalls: fn(&Machine, Inode, Option<HolderId>) -> Vec<(HolderId, Sequence)>,
+        list_recalls: impl FnOnce(&Machine, Inode, Option<HolderId>) -> Vec<(HolderId, Sequence)>,
     ) -> Result<(), StoreError> {
         let recalls = list_recalls(&self.get_machine(), inode, author);
         loop {

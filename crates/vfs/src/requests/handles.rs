@@ -148,10 +148,11 @@ impl Vfs {
         Ok(result?)
     }
 
-    /// Saves the edits of the open files, and releases their locks. Requests are still served meanwhile.
+    /// Saves the edits of the open files, and releases their locks and delegations. Requests are still served meanwhile.
     pub async fn sync_open_files(&self) -> Result<(), pandofs_client::Error> {
         let (saved, handles) = (self.mount.client.commit_all().await, self.list_handles());
         let released = join_all(handles.iter().map(|handle| handle.file.revoke_locks())).await;
+        self.mount.client.return_delegations().await;
         saved.and(released.into_iter().collect())
     }
 }

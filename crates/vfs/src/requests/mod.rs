@@ -35,6 +35,7 @@ pub struct Vfs {
 
 impl Vfs {
     pub fn new(client: Client, kernel: Rc<dyn Kernel>) -> Self {
+        client.enable_page_caches();
         let (features, table, open_nodes) = (kernel.get_features(), RefCell::default(), RefCell::default());
         Self {
             mount: Rc::new(Mount { client, kernel, features, table, open_nodes, truncated_nodes: RefCell::default() }),

@@ -73,6 +73,8 @@ read under the lock. It had been harmless while the verdict on an edit was taken
 
 - If two clients hold the delegations of a file and of its conflict copy when a user keeps that copy, the first is not told. Its
   next edits are saved as a conflict copy, and it gets `EIO`. This follows from the code, and has no test.
+- A commit does not wait for the refresh of a mount in which a write waits for the delegation. A mapping of that mount can
+  fault on a new page until the grant. This follows from the code, and has no test.
 - A mount that is silent for more than 30 days [revives a file](bugs/open-files/k13-deleted-file-returns-after-lease.md) that its
   own site has deleted. The site can no longer tell that from a remote delete, and keeps the data.
 - The mount's `hard` option and its restart have only their hooks: `ClientTimeouts` and `Client::set_holder_id`.

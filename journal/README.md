@@ -95,6 +95,7 @@ describe the code as it was when they were written. [The manual](../README.md#do
 - [Deterministic simulation](simulation.md)
 - [Checking answers and trees](checking.md)
 - [Checking the promises on real processes](promise-check.md)
+- [Review of the replaced tests, and of the bugs called unfixable](review-of-replaced-tests.md)
 - [Faults of other file systems](field-cases.md)
 - [Closing the known defects](known-defects.md)
 - [Leads without a test](open-leads.md)

@@ -311,7 +311,7 @@ fn recovery_restores_no_version_under_an_unsaved_truncation() {
         cluster.layout.list_nodes(MUNICH).for_each(|node| cluster.kill_node(node));
         let output = open_path(&reader, "output", OpenOptions::WRITE).await;
         output.set_size(0).await.unwrap();
-        assert_eq!(retire_munich(&fixture).await.len(), 1);
+        assert_eq!(Vec::from_iter(retire_munich(&fixture).await.into_iter().map(|file| file.path)), ["table"]);
         output.write_at(0, b"x").await.unwrap();
         output.close().await.unwrap();
         assert_eq!(reader.read_file(b"output").await.unwrap(), "x");

@@ -739,7 +739,8 @@ fn a_site_collects_while_it_reaches_another_only_through_a_third() {
         fixture.cluster.simulation.cut_link(AUSTIN, MUNICH);
         austin.write_file(b"f", &fixture.generate_bytes(2 * MIB)).await.unwrap();
         austin.remove_file(Inode::ROOT, b"f").await.unwrap();
-        fixture.sync_austin().await;
+        // The skipped file stays in the lag for one rewrite window.
+        fixture.cluster.simulation.sleep(pandofs_server::NodeOptions::default().store.rewrite_window).await;
         assert_eq!(fixture.measure_collected_mib(AUSTIN).await, [0; 3]);
     });
 }

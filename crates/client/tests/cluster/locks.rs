@@ -291,27 +291,39 @@ fn an_evicted_client_cannot_truncate() {
 
 #[test]
 fn an_evicted_client_cannot_revive_a_file() {
-    run_test(3, async |fixture| {
-        let [contender] = fixture.open_from_clients().await;
-        let (process, client) = fixture.create_pausable_client();
-        let holder = open_path(&client, "f", OpenOptions::READ_WRITE).await;
-        holder.try_lock(EXCLUSIVE).await.unwrap();
-        fixture.cluster.wait_for_replication().await;
-        fixture.create_client(MUNICH).remove_file(Inode::ROOT, b"f").await.unwrap();
-        fixture.cluster.wait_for_replication().await;
-        holder.write_at(0, b"stale").await.unwrap();
-        // The node answers `Deleted` before the eviction, and the client reads that reply after a renewal has failed.
-        let mut commit = pin!(holder.sync());
-        assert!(commit.as_mut().now_or_never().is_none());
+    // The pause starts at each step of the commit. At one of them, the node has answered `Deleted` before the eviction, and
+    // the client reads that reply after a renewal has failed.
+    let results = Vec::from_iter((0..12).map(|exponent| {
+        let is_revived = Cell::new(false);
+        run_test(3, async |fixture| {
+            let [contender] = fixture.open_from_clients().await;
+            let (process, client) = fixture.create_pausable_client();
+            let holder = open_path(&client, "f", OpenOptions::READ_WRITE).await;
+            holder.try_lock(EXCLUSIVE).await.unwrap();
+            fixture.cluster.wait_for_replication().await;
+            fixture.create_client(MUNICH).remove_file(Inode::ROOT, b"f").await.unwrap();
+            fixture.cluster.wait_for_replication().await;
+            holder.write_at(0, b"stale").await.unwrap();
+            let mut commit = pin!(holder.sync());
+            assert!(commit.as_mut().now_or_never().is_none());
+            if exponent > 0 {
+                fixture.sleep(Duration::from_micros(25 << exponent)).await;
+            }
 
-        process.pause();
-        contender.wait_for_lock(EXCLUSIVE).await.unwrap();
-        process.resume();
-        fixture.sleep(Duration::from_secs(1)).await;
+            process.pause();
+            contender.wait_for_lock(EXCLUSIVE).await.unwrap();
+            let files_at_eviction = fixture.read_converged_files("").await;
+            process.resume();
+            fixture.sleep(Duration::from_secs(1)).await;
 
-        assert_eq!(commit.await, LOCKS_LOST);
-        assert_eq!(fixture.read_converged_files("").await, []);
-    });
+            let result = commit.await;
+            assert_eq!(fixture.read_converged_files("").await, files_at_eviction, "exponent={exponent}");
+            is_revived.set(!files_at_eviction.is_empty());
+            assert!(is_revived.get() || result == LOCKS_LOST, "exponent={exponent}: {result:?}");
+        });
+        is_revived.get()
+    }));
+    assert!(results.starts_with(&[false, false]) && results.ends_with(&[true]), "is_revived={results:?}");
 }
 
 #[test]

@@ -74,6 +74,7 @@ pub fn check_registers<'a>(history: &'a History, report: &mut Report) -> BTreeMa
         for site in operations.iter().map(|operation| operation.get_site()).collect::<BTreeSet<_>>() {
             let at_site: Vec<_> = operations.iter().copied().filter(|operation| operation.get_site() == site).collect();
             check_site_order(history, &register, &at_site, report);
+            check_truncated_reads(history, &register, &at_site, report);
             check_reported_lag(history, &register, site, &at_site, report);
         }
         registers.insert(path, register);
@@ -136,6 +137,29 @@ fn check_site_order(history: &History, register: &Register, operations: &[&Opera
             let is_current = !register.is_stale(version, required_version);
             report.add_case(Check::CloseToOpen, is_current, || format!("{read:?} is stale after {earlier:?}"));
         }
+    }
+}
+
+/// A read returns only a prefix of a version if it overlaps the arrival of that version, or the write of another one.
+fn check_truncated_reads(history: &History, register: &Register, operations: &[&Operation], report: &mut Report) {
+    for read in operations {
+        let Some(version) = read.get_part_ids().and_then(|record_ids| register.find_version(record_ids)) else {
+            continue;
+        };
+        let has_arrived = operations.iter().any(|earlier| {
+            (earlier.is_mutation() || earlier.mount == read.mount && earlier.get_part_ids().is_none())
+                && history.is_before(earlier.end, read.start)
+                && register.get_observed_version(earlier) == Some(version)
+        });
+        let overlaps_write = register.writes.iter().zip(1..).any(|(write, other_version)| {
+            other_version != version
+                && (other_version > version || write.is_effect_possible())
+                && !register.is_stale(other_version, version)
+                && !history.is_before(read.end, write.start)
+        });
+        report.add_case(Check::AtomicContent, !has_arrived || overlaps_write, || {
+            format!("{read:?} is truncated, but overlaps no write")
+        });
     }
 }
 

@@ -225,6 +225,8 @@ fn detects_a_mixed_read_that_overlaps_no_overwrite_in_place() {
     };
     let path = "registers/austin-0.overwrite";
     assert_detected(Check::AtomicContent, (path, 10, &[1, 2][..]), (path, 5, &[1, 2][..]), create);
+    assert_detected(Check::AtomicContent, (path, 10, &[1][..]), (path, 5, &[1][..]), create);
+    assert_detected(Check::AtomicContent, (path, 10, &[2][..]), (path, 20, &[2][..]), create);
     for record_ids in [&[1, 2][..], &[1]] {
         assert_detected(Check::CloseToOpen, (path, 10, record_ids), (path, 20, record_ids), create);
         assert_detected(Check::AtomicContent, (path, 10, record_ids), (REGISTER, 10, record_ids), create);

@@ -41,7 +41,7 @@ Three further rows were accepted earlier, and only their new cases were reviewed
 
 ### Tightened
 
-Each of these passes in its stricter form.
+Each of these passes in its stricter form. Two runs of the history checker on real processes passed too, but had no mixed or truncated read.
 
 | Test | Weakness | Change |
 |---|---|---|

@@ -119,7 +119,7 @@ impl Node {
             if range != kernel_range {
                 invalidate_range(kernel_range.clone(), true);
             }
-            apply_write(&mut edit).map(|()| edit)
+            apply_write(&mut edit).inspect(|()| self.repair_zeroed_bytes(file.get_size())).map(|()| edit)
         };
         let result = write.await.inspect_err(|_| invalidate_range(kernel_range.clone(), true));
         self.apply_page_event(PageEvent::CachedWriteEnded);
@@ -156,6 +156,10 @@ impl Node {
         if size < old_size && self.has_handle(HandleId::is_readable) && !self.may_have_stores() {
             self.drop_range(size..ALL_PAGES.end).await;
         }
+        if size > old_size && self.may_have_stores() {
+            self.repair_zeroed_bytes(old_size);
+        }
+        self.record_size_change(old_size, size);
         edit.set_size(size)?;
         running.is_growth = size > old_size;
         if size < old_size {
@@ -182,6 +186,8 @@ impl Node {
         }
         if !mode.keeps_size {
             let mut edit = self.start_edit(file, range.end..range.end, Level::Write).await?;
+            self.wait_for_running_updates().await;
+            self.repair_zeroed_bytes(range.end.max(file.get_size()));
             if range.end > file.get_size() {
                 edit.set_size(range.end)?;
                 running.is_growth = true;

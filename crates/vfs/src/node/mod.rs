@@ -7,8 +7,10 @@ mod page_cache;
 mod running_reads;
 mod size_updates;
 mod write_backs;
+mod zeroed_bytes;
 
 use std::cell::{Cell, Ref, RefCell};
+use std::ops::Range;
 use std::pin::pin;
 use std::rc::{Rc, Weak};
 use std::sync::Arc;
@@ -70,6 +72,9 @@ pub struct Node {
     is_retired: Cell<bool>,
     has_size_task: Cell<bool>,
     stale_ranges: RefCell<Vec<Rc<write_backs::StaleRange>>>,
+    zeroed_ranges: RefCell<Vec<Range<u64>>>,
+    /// While the size is not settled, a lower bound of those that the kernel has had.
+    min_kernel_size: Cell<u64>,
     failed_fill: Cell<Option<fills::FailedFill>>,
 }
 
@@ -114,6 +119,8 @@ impl Node {
             is_retired: Cell::new(false),
             has_size_task: Cell::new(false),
             stale_ranges: RefCell::default(),
+            zeroed_ranges: RefCell::default(),
+            min_kernel_size: Cell::new(0),
             failed_fill: Cell::new(None),
         });
         mount.open_nodes.borrow_mut().insert(id, Rc::downgrade(&node));

@@ -67,7 +67,7 @@ impl Node {
     }
 
     /// Otherwise no call may open the control descriptor, because nothing would close it.
-    fn is_in_use(&self) -> bool {
+    pub(super) fn is_in_use(&self) -> bool {
         !self.is_retired() && self.find_any_handle().is_some()
     }
 

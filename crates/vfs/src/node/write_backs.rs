@@ -32,7 +32,7 @@ impl StaleRange {
 
 impl Node {
     pub(super) fn has_stale_ranges(&self) -> bool {
-        !self.stale_ranges.borrow().is_empty()
+        !self.stale_ranges.borrow().is_empty() || !self.zeroed_ranges.borrow().is_empty()
     }
 
     /// Reads wait for the invalidation in their request for the attributes.
@@ -49,7 +49,7 @@ impl Node {
 
     /// Lets mappings show a write when it returns.
     pub(super) async fn wait_for_unlocked_stale_ranges(&self) {
-        let invalidation = self.wait_until(|_| !self.has_stale_ranges());
+        let invalidation = self.wait_until(|_| self.stale_ranges.borrow().is_empty());
         let _ = self.get_runtime().run_with_timeout(LOCKED_PAGE_TIMEOUT, invalidation).await;
     }
 
@@ -58,10 +58,13 @@ impl Node {
         let find_overlap =
             |stale: &Rc<StaleRange>| Some((intersect_ranges(&stale.get_range(), &range)?, stale.clone()));
         let overlaps = Vec::from_iter(self.stale_ranges.borrow().iter().filter_map(find_overlap));
-        if overlaps.is_empty() {
+        let zeroed_ranges =
+            Vec::from_iter(self.zeroed_ranges.borrow().iter().filter_map(|zeroed| intersect_ranges(zeroed, &range)));
+        if overlaps.is_empty() && zeroed_ranges.is_empty() {
             return Ok(file.write_back(offset, data).await?);
         }
         let mut filter = StoreFilter::new(offset, data);
+        zeroed_ranges.into_iter().for_each(|zeroed| filter.exclude_zeros(zeroed));
         for (overlap, stale) in overlaps {
             let old_bytes = stale.old_bytes.read_padded(&overlap).await.map_err(pandofs_client::Error::from)?;
             let new_bytes = &stale.data[(overlap.start - stale.offset) as usize..][..old_bytes.len()];

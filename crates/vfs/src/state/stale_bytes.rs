@@ -21,6 +21,13 @@ impl<'a> StoreFilter<'a> {
         }
     }
 
+    /// The kernel can have zeroed `range` of the file, which lies within the write-back.
+    pub fn exclude_zeros(&mut self, range: Range<u64>) {
+        for index in (range.start - self.offset) as usize..(range.end - self.offset) as usize {
+            self.is_stale[index] |= self.data[index] == 0;
+        }
+    }
+
     /// The ranges of the write-back's data that may be stores.
     pub fn list_store_ranges(&self) -> Vec<Range<usize>> {
         let (mut ranges, mut start) = (Vec::new(), 0);

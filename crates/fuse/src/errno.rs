@@ -50,7 +50,7 @@ impl From<VfsError> for Failure {
             VfsError::OutdatedNode => Errno::ESTALE,
             VfsError::RefusedReadAhead => return Errno::EIO.into(),
             VfsError::NoSuchOffset => Errno::ENXIO,
-            VfsError::RetiredNode | VfsError::StaleSize => Errno::EIO,
+            VfsError::RetiredNode | VfsError::StaleSize | VfsError::ZeroedWrite => Errno::EIO,
         };
         Self::new(errno, error)
     }

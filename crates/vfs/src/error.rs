@@ -15,6 +15,8 @@ pub enum Error {
     RetiredNode,
     #[error("the kernel did not adopt the size of the file before the timeout")]
     StaleSize,
+    #[error("another mount has changed the size during the write, so the kernel can have zeroed its data; repeat it")]
+    ZeroedWrite,
     /// The kernel does not report it, and asks again for the pages that it needs.
     #[error("the read-ahead keeps pages locked for which another call waits")]
     RefusedReadAhead,

@@ -6,6 +6,7 @@ import itertools
 import mmap
 import multiprocessing
 import os
+import re
 import shutil
 import signal
 import struct
@@ -23,6 +24,7 @@ READ, WRITE = range(2)
 APPEND = os.O_WRONLY | os.O_APPEND
 MIB = 1 << 20
 MNT_FORCE, MNT_DETACH = 1, 2
+CAN_MAP_DIRECT_HANDLES = [int(number) for number in re.findall(r"\d+", os.uname().release)[:2]] >= [6, 6]
 PID_NAMESPACE = "unshare --pid --fork --kill-child"
 
 

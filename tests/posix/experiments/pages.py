@@ -4,7 +4,6 @@ import ctypes
 import itertools
 import mmap
 import os
-import re
 import shutil
 import signal
 import sqlite3
@@ -15,6 +14,7 @@ from functools import partial
 
 from fixture import (
     CALLS,
+    CAN_MAP_DIRECT_HANDLES,
     LIBC,
     MIB,
     READ,
@@ -259,9 +259,7 @@ def check_mapping_support(cluster):
         name: get_outcome(mmap.mmap, os.open(first, flags), 0, mmap.MAP_SHARED, mmap.PROT_READ)
         for name, flags in all_flags.items()
     }
-    # Before Linux 6.6, a direct handle cannot be mapped.
-    is_old_kernel = [int(number) for number in re.findall(r"\d+", os.uname().release)[:2]] < [6, 6]
-    return list(outcomes.values()) == ["ok", "ok", "ENODEV" if is_old_kernel else "ok"], f"MAP_SHARED: {outcomes}"
+    return list(outcomes.values()) == ["ok", "ok", "ok" if CAN_MAP_DIRECT_HANDLES else "ENODEV"], f"MAP_SHARED: {outcomes}"
 
 
 @register_experiment()

@@ -4,7 +4,15 @@ import os
 import select
 import subprocess
 
-from fixture import EXPERIMENTS, count_rounds, create_file, get_outcome, map_shared, register_experiment
+from fixture import (
+    CAN_MAP_DIRECT_HANDLES,
+    EXPERIMENTS,
+    count_rounds,
+    create_file,
+    get_outcome,
+    map_shared,
+    register_experiment,
+)
 
 USER = 65534
 EXIT_TIMEOUT = 20
@@ -35,7 +43,7 @@ def check_unprivileged_modes(cluster):
 
 @register_experiment(uid=USER)
 def check_unprivileged_lazy_unmount(cluster):
-    """No path leads to the mount. Only a handle that was cached before that may fail, once its file has been shortened."""
+    """No path leads to the mount. Only a cached handle may fail, once its file has been shortened."""
     (first, second), (mapped, other_mapped) = create_file(cluster, b"old"), create_file(cluster, bytes(4096), "mapped")
     os.chdir(first.parent)
     reader, words = os.open(first, os.O_RDONLY), map_shared(os.open(mapped, os.O_RDWR), 4096)
@@ -53,8 +61,9 @@ def check_unprivileged_lazy_unmount(cluster):
     reader = os.open(first.name, os.O_RDONLY)
     assert os.pread(reader, 99, 0) == b"saved"
     second.write_bytes(b"new")
-    content = os.pread(reader, 99, 0)
-    return content == b"new", f"the earlier handle gave {outcome}, and a later one reads {content}"
+    later_outcome = get_outcome(os.pread, reader, 99, 0)
+    is_right = later_outcome == "EIO" and not CAN_MAP_DIRECT_HANDLES or os.pread(reader, 99, 0) == b"new"
+    return is_right, f"the earlier handle gave {outcome}, and a later one {later_outcome}"
 
 
 @register_experiment(uid=USER)

@@ -109,7 +109,11 @@ impl Node {
                 self.invalidate_stale_range(StaleRange { offset, data, old_bytes, is_refused });
             }
         };
+        let is_damaged = self.may_be_zeroed(request.offset, request.data);
         let write = async {
+            if is_damaged {
+                return Err(Error::ZeroedWrite);
+            }
             let _write = self.start_activity(Activity::CachedWrite { pages: self.align_range(kernel_range.clone()) });
             let mut edit = self.start_edit(file, replaced, Level::Map).await?;
             let range = get_range();

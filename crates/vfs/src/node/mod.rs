@@ -75,6 +75,8 @@ pub struct Node {
     zeroed_ranges: RefCell<Vec<Range<u64>>>,
     /// While the size is not settled, a lower bound of those that the kernel has had.
     min_kernel_size: Cell<u64>,
+    /// The size in the last reply to a control thread.
+    pub control_size: Cell<u64>,
     failed_fill: Cell<Option<fills::FailedFill>>,
 }
 
@@ -121,6 +123,7 @@ impl Node {
             stale_ranges: RefCell::default(),
             zeroed_ranges: RefCell::default(),
             min_kernel_size: Cell::new(0),
+            control_size: Cell::new(0),
             failed_fill: Cell::new(None),
         });
         mount.open_nodes.borrow_mut().insert(id, Rc::downgrade(&node));

@@ -9,6 +9,7 @@ use pandofs_client::open_file::PageCache;
 
 use super::Node;
 use crate::state::NodeState;
+use crate::state::pages::intersect_ranges;
 use crate::state::size::SizeEvent;
 
 impl Node {
@@ -45,6 +46,16 @@ impl Node {
             }
             node.remove_zeroed_range(&range);
         });
+    }
+
+    /// Whether a running size update can have zeroed `data` of a cached write, which the kernel sends from its pages.
+    pub(super) fn may_be_zeroed(&self, offset: u64, data: &[u8]) -> bool {
+        let size = self.control_size.get();
+        let tail = size..size.next_multiple_of(self.mount.features.page_bytes);
+        self.get_state().size.has_running_update()
+            && intersect_ranges(&tail, &(offset..offset + data.len() as u64)).is_some_and(|range| {
+                data[(range.start - offset) as usize..(range.end - offset) as usize].iter().all(|&byte| byte == 0)
+            })
     }
 
     fn remove_zeroed_range(&self, range: &Range<u64>) {

@@ -36,7 +36,9 @@ impl Vfs {
 
     /// The attributes for a request on a control descriptor, which must not wait.
     pub fn get_control_attributes(&self, node: NodeId) -> Option<Attributes> {
-        self.find_handle(node).map(|handle| handle.file.get_known_attributes())
+        let handle = self.find_handle(node)?;
+        handle.node.control_size.set(handle.file.get_size());
+        Some(handle.file.get_known_attributes())
     }
 
     /// For how long the kernel may keep the attributes of `node`, or `None` if it has no handle.

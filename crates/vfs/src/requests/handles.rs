@@ -66,11 +66,10 @@ impl Vfs {
 
     pub(super) async fn attach_file(&self, node: NodeId, file: File, flags: OpenFlags) -> Rc<Handle> {
         self.handle_count.update(|count| count + 1);
-        // A fill through a mappable handle would take the delegation from its holder. Without a control descriptor, a fill
-        // can be padded up to an outdated size.
-        let avoids_fills = flags.options.access == AccessMask::READ_WRITE && file.is_delegated_elsewhere()
-            || self.mount.kernel.is_unreachable();
-        let id = HandleId::new(self.handle_count.get(), flags, self.mount.features, avoids_fills);
+        // The kernel sends a cached write from its page, which a size update can have zeroed by then. Without a control
+        // descriptor, a fill can be padded up to an outdated size.
+        let avoids_cache = flags.options.access == AccessMask::READ_WRITE || self.mount.kernel.is_unreachable();
+        let id = HandleId::new(self.handle_count.get(), flags, self.mount.features, avoids_cache);
         let node = self.find_node(node).unwrap_or_else(|| Node::new(&self.mount, node, &file));
         if flags.is_append && !id.is_readable() {
             file.set_append_only();

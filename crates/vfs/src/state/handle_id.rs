@@ -33,13 +33,13 @@ impl HandleId {
     /// The id of every control descriptor. The [`Vfs`](crate::Vfs) does not serve requests on it.
     pub const CONTROL: Self = Self(128 | DIRECT);
 
-    /// With `avoids_fills`, the handle is direct if it can still be mapped then.
-    pub(crate) fn new(number: u64, flags: OpenFlags, features: KernelFeatures, avoids_fills: bool) -> Self {
+    /// With `avoids_cache`, the handle is direct if it can still be mapped then.
+    pub(crate) fn new(number: u64, flags: OpenFlags, features: KernelFeatures, avoids_cache: bool) -> Self {
         let access = flags.options.access;
         let (is_write_only, is_read_write) = (access == AccessMask::WRITE, access == AccessMask::READ_WRITE);
         // The kernel only guesses the offset of an append, and would put its bytes into the wrong page.
         let is_direct =
-            is_write_only || is_read_write && flags.is_append || avoids_fills && features.can_map_direct_handles;
+            is_write_only || is_read_write && flags.is_append || avoids_cache && features.can_map_direct_handles;
         let properties = [
             (is_direct, DIRECT),
             (!is_write_only, READABLE),

@@ -14,22 +14,24 @@ for those, so the mount opens its own files in a hidden directory, and makes sys
 | How a control thread wakes the event loop | Its own descriptor table keeps the `eventfd`, and lacks the FUSE device. | With the device in it, a thread that waits for a request would outlast `SIGKILL`. Polling adds a millisecond to each call. |
 | How the reply to `lseek` finds its waiter | The offset is a serial number. | The prototype kept a channel for each thread. |
 | A mode that denies reading to an unprivileged mount | Try `O_WRONLY`, and then `O_PATH`, which allow fewer calls. | Showing the kernel another mode makes it apply a size too, which can wait for a locked page. |
+| A node without a control descriptor | After a lazy unmount, new handles are direct from Linux 6.6. A node with cached handles is retired when another mount shortens its file. | Retiring it at each recall of a mapping too. A write-back that the recall misses is an edit without a delegation, which the epoch already handles. |
 
 ## Results
 
-On Linux 7.3, with a debug build and `PANDOFS_OPEN_FILES=delegations`, the six default checks of `scripts/test-posix` passed once.
-Of the first 30 experiments of `scripts/test-posix experiments`, version 0.3.0 failed 9, and delegations failed only `new_owner`.
-A second run, beside the other checks, also had the first two failures below.
+With a debug build on a busy machine, all checks of `scripts/test-posix` pass on Linux 7.3. On emulated 5.10, fsx and 39 of 42 experiments passed, in one run before rule K17.
+
+| Experiment that failed on 5.10 | State |
+|---|---|
+| `copy_after_close`, `killed_mount_ends` | No result after 52 s. A commit took 26 ms or more, and the nodes lost connections for lack of processor time. They were not repeated on an idle machine. |
+| `unprivileged_lazy_unmount` | It expected a direct handle, which that kernel cannot map. It now accepts `EIO` there, and was not repeated. |
+
+The other seven experiments with the mount of an ordinary user passed there. None has run on a later kernel, so no test has run the direct handles after a lazy unmount.
 
 ## Open points
 
-- `evicted_mapping` once found its resumed mount disconnected (`ENOTCONN`), in 1 of 8 runs. The log was not kept, and the cause is unknown.
-  A failed experiment now prints the logs of its mounts.
-- `zeros_beside_appender` had zeros in 1 of 16,035 reads. It can be the known window of K9, in which a reader is preempted between
-  taking a page and reading the size. That was not shown.
+- `evicted_mapping` once found its resumed mount disconnected (`ENOTCONN`), in 1 of 8 early runs. The log was not kept, and the cause is unknown.
+  It did not recur in 90 runs, 30 at a time, or in 32 runs of `random_calls_beside_eviction`. A failed experiment prints the exit status and the log of each mount.
 - An invalidation is a `write` on the FUSE device. By the kernel's source, one that waits for a page while the mount gets `SIGKILL` keeps the device
-  open, and so waits until `umount --force`. `killed_mount_ends` tries to cause that, and has not. A child process that writes
+  open, and so waits until `umount --force`. `killed_mount_ends` tries to cause that, and has not on 7.3. A child process that writes
   the connection's `abort` file when the mount dies would end the wait.
-- No unprivileged mount has been run with delegations. Its control descriptor can make `umount` fail until the release of the last handle.
-- The experiments join the default checks when delegations become the default. Each `is_legacy()` block of `crates/fuse` then goes, with the
-  modules that only those blocks use.
+- The control descriptor of an unprivileged mount can make `umount` fail until the release of the last handle.

@@ -1,7 +1,7 @@
 # The open-file layer of a mount (`crates/vfs`)
 
 The old layer guessed what the kernel was doing from timers and `/proc`, and could only be tested on a real mount. The new one knows
-the kernel through the trait `Kernel`, and its rules K1 to K16 are defined in `crates/vfs/src/lib.rs`. Some wrong answers
+the kernel through the trait `Kernel`, and its rules K1 to K17 are defined in `crates/vfs/src/lib.rs`. Some wrong answers
 remain as [limits of the kernel](kernel-limits.md). All figures here are from a debug build on a busy machine with Linux 7.3.
 
 ## Decisions
@@ -70,13 +70,29 @@ Both send the same request, but only the first may stay unsaved until `close`. A
 counted as `O_TRUNC`, so `truncate` could return unsaved. A time limit would only have made that rarer. Now a writable `open` expires the attributes. The permission check of
 `truncate` must ask for them again, while that of `O_TRUNC` precedes the `open`.
 
+## Bytes that the kernel zeroes
+
+A model tester found two losses without any fault. The kernel zeroes cached pages by its own size of the file, which can be stale.
+
+| Loss | Cause | Fix |
+|---|---|---|
+| `growing_mapped_file_keeps_every_record` lost 153 of 503 records | On 7.3, `fallocate` and a cached write zero the page from the kernel's former size. A minimal FUSE server shows that. The page had another mount's records there, and a store then wrote it back. | K17: write-backs skip zeros in that range until its pages have been invalidated. |
+| `write_after_truncation_of_other_mount_is_read_back` saved 1,923 zeros | The kernel sends a cached write from its page, which it has already unlocked. A size update zeroed the end of that page first, so the request itself had the zeros. | From Linux 6.6, `O_RDWR` handles are direct. On older kernels, such a write fails with `EIO`. |
+
+**A wrong guess.** K17 was meant to fix both. Only a trace of the requests showed that the second write never reached the mount intact.
+Holding the inode lock during each size update was not built: the writer has that lock while it waits for the page of a fill, which waits for the size.
+
+Direct handles cost a request for each `read` through `O_RDWR`, as in version 0.3.0. Such a read needs no delegation any more, and K16 is not needed for it.
+
 ## Slow cases
 
 `reader_sees_provisional_append` took 106 s. Its two mounts alternate for 7,500 lines, and each line costs two handovers and an `fsync`. No timeout is involved.
 
 ## Open points
 
-- A cached write that extends a file makes the kernel ignore all sizes. If it waits for the page of another thread's fill while another mount
+- Before Linux 6.6, the mount recognizes a zeroed write only while the size update is still running, and it can refuse a write of real zeros then. That check has not been run on such a kernel.
+- Until K17 has invalidated its range, a mapping can show the zeros, and a store of a zero byte into that range is lost. That takes a few milliseconds after an extension that had to wait for the delegation.
+- Before Linux 6.6, a cached write that extends a file makes the kernel ignore all sizes. If it waits for the page of another thread's fill while another mount
   shortens the file, that `read` fails with `EIO` after 2 s, since its page would be padded with zeros. `random_calls` stalled like this once in about 300 s.
   Answering from a snapshot of the former version would avoid the error.
 - The windows of K9 remain: a reader that is preempted between taking a page and reading the size can get zeros. That is the probable cause of 1 read with zeros among 16,035 in an early run.

@@ -28,6 +28,12 @@ pub struct FailedFill {
 }
 
 impl Node {
+    /// An editor that has read directly relies on the version like one that has pages. The client moves no node with such
+    /// pages back to the version of an outdated handle.
+    pub fn record_editor_read(&self) {
+        self.apply_page_event(PageEvent::Populated);
+    }
+
     pub fn has_stalled_fill(&self) -> bool {
         self.get_state().pages.find_oldest_fill_time().is_some_and(|time| time + STALL_TIME <= self.get_time())
     }

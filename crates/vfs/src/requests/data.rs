@@ -31,6 +31,9 @@ impl Vfs {
             handle.node.collect_mapped_stores().await;
         }
         handle.file.get_attributes().await?;
+        if id.is_mappable() {
+            handle.node.record_editor_read();
+        }
         Ok(handle.file.read_at(offset, length as usize).await?)
     }
 

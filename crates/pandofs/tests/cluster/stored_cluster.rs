@@ -29,7 +29,7 @@ fn get_fixture_directory() -> PathBuf {
     Path::new(env!("CARGO_MANIFEST_DIR")).join("../../tests/fixtures")
 }
 
-/// One line for each name, extended attribute and conflict that `site_index` shows. The format never changes.
+/// One line for each name, extended attribute, conflict and file of a snapshot that `site_index` shows. The format never changes.
 fn describe_site(cluster: &TestCluster, site_index: usize) -> String {
     let (site, mut text) = (&cluster.load_summary().sites[site_index], String::new());
     for (path, TreeEntry { inode, mode, owner, link_count, size, mtime, content }) in read_tree(&site.mounts[0]) {
@@ -46,6 +46,13 @@ fn describe_site(cluster: &TestCluster, site_index: usize) -> String {
     // Each site keeps its own list of lost renames, for a limited time.
     for conflict in conflicts.as_array().unwrap().iter().filter(|conflict| conflict["kind"] != "rename_lost") {
         writeln!(text, "conflict {} {}", conflict["kind"], conflict["path"]).unwrap();
+    }
+    // Formats 1 to 3 have no snapshot. A mount gives the files of one inode numbers of its own.
+    let snapshot = site.mounts[0].join("data/.snapshot/stored");
+    for (path, entry) in snapshot.exists().then(|| read_tree(&snapshot)).into_iter().flatten() {
+        let TreeEntry { mode, owner, link_count, mtime, content, .. } = entry;
+        let hash = content.map(|content| blake3::hash(&content).to_hex());
+        writeln!(text, "snapshot {path:?} {mode:o} {owner:?} {link_count} {mtime:?} {hash:?}").unwrap();
     }
     text
 }
@@ -112,6 +119,7 @@ fn generate_fixture_with_backlog() {
 fn create_fixture(name: &str, write: fn(&Path)) {
     let version = assert_outcome(Path::new(""), "--version", 0, "");
     let archive = get_fixture_directory().join(format!("{name}-{}.tar.xz", version.split_whitespace().nth(1).unwrap()));
+    assert!(!archive.exists(), "{archive:?} exists; the archive of a release is never regenerated");
     write(&archive);
     let byte_count = archive.metadata().unwrap().len();
     assert!(byte_count < MAX_ARCHIVE_BYTES, "the archive has {byte_count} bytes");
@@ -167,6 +175,9 @@ fn write_archive(archive: &Path) {
     run_script(&directory, "sed -i 's/^write_buffer_mib = .*/write_buffer_mib = 1/' cluster.toml");
     cluster.run_command("dev up DIR");
     write_objects(&mounts[0]);
+    fs::write(mounts[0].join("data/only-in-snapshot"), generate_bytes(3, 20_000)).unwrap();
+    run_script(&mounts[0], "pandofs snapshot create stored --expires never; rm data/only-in-snapshot");
+    run_script(&mounts[0], "mkdir tagged; echo tagged > tagged/file; pandofs tag create stored tagged");
     write_conflicts(&cluster);
     wait_until("the directory is split", || has_split_directory(&cluster));
     run_script(&mounts[0].join("split"), &format!("seq 200 {SPLIT_ENTRY_COUNT} | xargs rm"));
@@ -184,8 +195,8 @@ fn write_archive(archive: &Path) {
     fs::write(mounts[0].join("data/unshipped"), generate_bytes(2, 70_000)).unwrap();
     run_script(&mounts[0], "mkdir logged; echo logged > logged/file; mv split/1 logged/; rm split/2");
     let expected = describe_site(&cluster, 0);
-    for kind in ["name_clash", "concurrent_write", "revived", "move_undone", "access_race"] {
-        assert!(expected.contains(kind), "no conflict of kind {kind}");
+    for kind in ["name_clash", "concurrent_write", "revived", "move_undone", "access_race", "only-in-snapshot"] {
+        assert!(expected.contains(kind), "the description lacks {kind}");
     }
     fs::write(directory.join(EXPECTED_FILE_NAME), expected).unwrap();
     cluster.run_command("dev down DIR");

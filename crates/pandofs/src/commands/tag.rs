@@ -17,6 +17,7 @@ use crate::tree_path::TreePath;
 
 /// Create, list, verify and delete tags: immutable copies of directories in /.tags
 #[derive(Subcommand)]
+#[command(after_help = "Example:\n  pandofs tag create tapeout-b0 projects/kaveri\n  ls .tags/tapeout-b0")]
 pub enum TagCommand {
     /// Make an immutable copy of a directory at /.tags/NAME, which is identical at all sites
     ///

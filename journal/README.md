@@ -44,13 +44,18 @@ describe the code as it was when they were written. [The manual](../README.md#do
 - [Fencing chunk writes by membership](fencing.md)
 - [Which versions to fetch, and in which order](fetch-order.md)
 - [Keeping what a remote change displaces](displaced-content.md)
+- [History rows](history-rows.md)
+- [Recovery points](recovery-points.md)
+- [Retirement from history](retirement-from-history.md)
+- [Named snapshots](snapshots.md)
+- [Clones and tags](clones-and-tags.md)
 
 ## Open files and the mount
 
 - [Open files in the client library](open-file-library.md)
-- [The open-file layer of a mount](open-file-layer.md)
+- [The open-file layer of a mount (`crates/vfs`)](open-file-layer.md)
+- [The leader's side of file delegations](delegation-leader.md)
 - [The calls that a mount makes on itself](control-descriptors.md)
-- [Wrong answers that a FUSE mount cannot prevent](kernel-limits.md)
 - [Stores that are lost before Linux 6.2](lost-stores.md)
 - [Cache coherence](cache-coherence.md)
 - [File locks, signals and untrusted clients](file-locks.md)
@@ -60,6 +65,7 @@ describe the code as it was when they were written. [The manual](../README.md#do
 - [The kernel's pages, and shared mappings](page-coherence.md)
 - [The order of unsaved writes and other changes](write-order.md)
 - [Which version a writer edits after a remote write](remote-version-views.md)
+- [Wrong answers that a FUSE mount cannot prevent](kernel-limits.md)
 
 ## Operating a cluster
 
@@ -69,6 +75,7 @@ describe the code as it was when they were written. [The manual](../README.md#do
 - [Certificates and planned restarts](certificates.md)
 - [Monitoring](monitoring.md)
 - [A deployment from the manual alone](first-deployment.md)
+- [Writes beside dead nodes, and racks](spare-nodes-and-racks.md)
 
 ## Speed
 
@@ -95,12 +102,12 @@ describe the code as it was when they were written. [The manual](../README.md#do
 - [Deterministic simulation](simulation.md)
 - [Checking answers and trees](checking.md)
 - [Checking the promises on real processes](promise-check.md)
-- [Review of the replaced tests, and of the bugs called unfixable](review-of-replaced-tests.md)
 - [Faults of other file systems](field-cases.md)
 - [Closing the known defects](known-defects.md)
 - [Leads without a test](open-leads.md)
 - [Leads about nodes that needed no change](leads-about-nodes.md)
 - [Leads on open files](leads-of-open-files.md)
+- [Review of the replaced tests, and of the bugs called unfixable](review-of-replaced-tests.md)
 
 ## Single bugs
 

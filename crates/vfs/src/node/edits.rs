@@ -100,6 +100,9 @@ impl Node {
             self.wait_for_running_updates().await;
             self.drop_range(get_range()).await;
             apply_write(&mut edit)?;
+            if self.get_state().size.has_running_update() && self.has_handle(HandleId::is_mappable) {
+                self.repair_zeroed_bytes(file.get_size());
+            }
             return Ok(edit.finish().await?);
         }
         let kernel_range = request.offset..request.offset.saturating_add(length);

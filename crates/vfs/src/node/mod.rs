@@ -73,6 +73,8 @@ pub struct Node {
     has_size_task: Cell<bool>,
     stale_ranges: RefCell<Vec<Rc<write_backs::StaleRange>>>,
     zeroed_ranges: RefCell<Vec<Range<u64>>>,
+    /// The number of those ranges for which reads wait.
+    repair_count: Cell<usize>,
     /// While the size is not settled, a lower bound of those that the kernel has had.
     min_kernel_size: Cell<u64>,
     /// The size in the last reply to a control thread.
@@ -122,6 +124,7 @@ impl Node {
             has_size_task: Cell::new(false),
             stale_ranges: RefCell::default(),
             zeroed_ranges: RefCell::default(),
+            repair_count: Cell::new(0),
             min_kernel_size: Cell::new(0),
             control_size: Cell::new(0),
             failed_fill: Cell::new(None),
@@ -146,7 +149,10 @@ impl Node {
         let (state, mut table) = (self.get_state(), self.mount.table.borrow_mut());
         let is_unconfirmed = state.size.is_stale() || self.is_retired.get();
         table.set_sent_size(self.id, SentSize { size: file.get_size(), is_unconfirmed });
-        let is_outdated = self.is_retired.get() || state.pages.has_outdated_pages() || self.has_stale_ranges();
+        let is_outdated = self.is_retired.get()
+            || state.pages.has_outdated_pages()
+            || self.has_stale_ranges()
+            || !self.zeroed_ranges.borrow().is_empty();
         if state.pages.has_pages() || is_outdated {
             table.keep_pages(self.id, find_saved_version(file).filter(|_| !is_outdated));
         }

@@ -32,7 +32,7 @@ impl StaleRange {
 
 impl Node {
     pub(super) fn has_stale_ranges(&self) -> bool {
-        !self.stale_ranges.borrow().is_empty() || !self.zeroed_ranges.borrow().is_empty()
+        !self.stale_ranges.borrow().is_empty() || self.repair_count.get() > 0
     }
 
     /// Reads wait for the invalidation in their request for the attributes.

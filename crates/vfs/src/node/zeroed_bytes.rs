@@ -6,6 +6,7 @@
 use std::ops::Range;
 
 use pandofs_client::open_file::PageCache;
+use tokio::sync::oneshot;
 
 use super::Node;
 use crate::state::NodeState;
@@ -29,23 +30,42 @@ impl Node {
     /// size is settled, this invalidates them after that call. Until then, reads wait and write-backs skip their zeros.
     pub(super) fn repair_zeroed_bytes(&self, size: u64) {
         let range = self.min_kernel_size.get()..size;
-        if self.has_settled_size() || range.is_empty() {
+        if self.has_settled_size() || range.is_empty() || !self.is_in_use() {
             return;
         }
         self.zeroed_ranges.borrow_mut().push(range.clone());
+        self.repair_count.update(|count| count + 1);
         self.apply_size_event(SizeEvent::Invalidated { is_shorter: false });
         self.expire_attributes();
+        // Only the inode lock proves that the call has ended. It can still zero a page after it has set the size.
+        let (inode_lock, (sender, mut call_end)) = (self.mount.kernel.lock_inode(self.id), oneshot::channel());
+        self.get_runtime().spawn(async move {
+            drop(inode_lock.await);
+            let _ = sender.send(());
+        });
         self.spawn_task(async move |node| {
             let is_ready = |_: &NodeState| {
                 node.start_size_updates();
                 node.has_settled_size() || !node.is_in_use()
             };
             node.wait_until(is_ready).await;
-            if node.is_in_use() && node.get_state().pages.has_pages() {
-                node.invalidate_range(node.align_range(range.clone())).await;
+            let has_call_ended = call_end.try_recv().is_ok();
+            node.invalidate_zeroed_range(&range).await;
+            // The owner of the inode lock can be waiting for the attributes, so reads do not wait for it.
+            node.repair_count.update(|count| count - 1);
+            node.changed.notify_waiters();
+            if !has_call_ended {
+                let _ = call_end.await;
+                node.invalidate_zeroed_range(&range).await;
             }
             node.remove_zeroed_range(&range);
         });
+    }
+
+    async fn invalidate_zeroed_range(&self, range: &Range<u64>) {
+        if self.is_in_use() && self.get_state().pages.has_pages() {
+            self.invalidate_range(self.align_range(range.clone())).await;
+        }
     }
 
     /// Whether a running size update can have zeroed `data` of a cached write, which the kernel sends from its pages.
@@ -62,6 +82,5 @@ impl Node {
         let mut ranges = self.zeroed_ranges.borrow_mut();
         let index = ranges.iter().position(|other| other == range).expect("the range is listed");
         ranges.swap_remove(index);
-        self.changed.notify_waiters();
     }
 }

@@ -201,3 +201,74 @@ another site. The runs at `ee562eb` had none, so the suspects are `7c9b95f`, `7d
 
 The test suite found two more faults, each in one run of a few: [a truncation that an invalidation undid, and an append that another
 thread's `stat` split](page-coherence.md). Neither had shown in any history.
+
+## Version 0.4.0
+
+The open-file layer, `sync`, the lag and the [restart beside a dead replica](replica-exclusion.md) had been replaced. Two checkers ran on one
+debug build from about `f1b9cee9`: `pandofs-history`, and a second one in Python that was written for 0.3.0 and is not in the repository. The second
+adds locks, long-lived handles, killed mounts and cut links inside a site. Up to four clusters shared 4 cores and had their disks on tmpfs. The
+machine's load average was 37 to 290, so the times are no performance figures.
+
+**No run lost a saved write or a version, broke causal order, understated the lag, showed an invalid tree or failed to converge.** Seven
+calls missed the 15 s of P1.
+
+### Promises and cases
+
+| Promise | Cases of `pandofs-history` | Cases of the second checker |
+|---|---|---|
+| P1. A saved write stays, and a refused one has no effect | `durable-data` 9,683, `durable-names` 3,629, `refusal-has-no-effect` 7,081 | `durable_data` 34,993, `durable_names` 41,716, `durable_overwrites` 1,625, `durable_partial_writes` 2,272, `refusal_has_no_effect` 2,105 |
+| P1. Without a quorum, a write fails within 15 s. With one, it succeeds | `no-write-without-quorum` 1,565, `refusal-time` 12,312, `failover-time` 37, `node-recovery` 61 | `no_write_without_quorum` 1,578, `refusal_time` 5,572, `writable_with_quorum` 150,301, `recovery` 207 |
+| P2. The lag is an upper bound, and `sync` covers every earlier write | `lag-upper-bound` 15,979 | `lag_seconds` 4,204, `lag_bytes` 674, `potential_loss` 937, `visible_after_sync` 4,606 |
+| P3. Own writes and causal order, through every cache | `causal-order` 23,243, `causal-order-via-third-site` 1,328, `write-order` 4,661, `atomic-content` 100,353, `atomic-rename` 37,704, `cached-causal-order` 5,241 | `read_your_writes` 82,079, `monotonic_reads` 45,416, `causal_order` 64,002, `causal_order_three_sites` 2,813, `write_order` 10,887, `no_foreign_bytes` 24,943 |
+| P4. Identical trees within 30 s | `identical-trees` 18, `convergence-time` 18 | `identical_trees` 12, `convergence_30_s` 9 |
+| P5. Valid trees | `valid-walks` 1,111, `valid-fsck` 81 | `valid_final_tree` 92,292, `valid_fsck_snapshot` 452, `no_orphans` 252, `unique_names_in_listing` 2,802 |
+| P6. Deterministic suffixes | `conflict-suffixes` 219, `one-directory-per-name` 330 | `conflict_suffix` 4,233, `union_keeps_entries` 2,714 |
+| P7. Every version is kept, and an edit survives a delete | `concurrent-versions-kept` 427, `edit-survives-delete` 652, `create-survives-removal` 1,240 | `concurrent_versions_kept` 403, `edit_beats_delete` 119, `open_file_survives_delete` 5,429 |
+| P8. No call waits for another site | `partition-latency` 40,988 | None |
+| P9. Linearizable calls and close-to-open consistency inside a site | `close-to-open` 31,885, `exclusive-create` 979, `rename-order` 14,189, `directory-order` 413 | `close_to_open` 98,664, `linearizable_mutations` 40,131, `no_conflict_within_site` 21 |
+| P9. Appends, mappings and locks across mounts | `append-order` 16,189, `unmap-order` 493, `one-revived-file` 104 | `held_append_once` 46,764, `mapped_stores_kept` 17,754, `edited_ranges_match` 7,127, `lock_exclusion` 9,600, `lock_counter` 9,647, `range_counter` 15,046 |
+
+### Runs
+
+Each site had two mounts, and three nodes unless stated. The first two runs are those of `pandofs-history`.
+
+| Seed | Sites | Seconds | Faults | Inside a site | Partitions and cuts | Violations |
+|---|---|---|---|---|---|---|
+| 40401 | 3 | 180 | Default | 61 | 9 | None |
+| 40406 | 3 | 240 | Default, with two event loops and links of 20 Mbit/s | 89 | 12 | None |
+| 40402 | 2 | 150 | Default | 22 | 9 | 6 of `refusal_time` |
+| 40408 | 3 | 200 | Default, with five nodes per site and 1% loss | 21 | 11 | 1 of `lock_counter` |
+| 40403 | 2 | 170 | Paused, killed and cut-off mounts, split sites, killed nodes | 27 | 10 | None |
+| 40404 | 2 | 170 | Rollbacks, also beside a stale peer, and a crash beside a lagging or wiped node | 19 | 11 | None |
+| 40405 | 3 | 170 | Cut links inside a site, losses of quorum | 29 | 9 | None |
+| 40407 | 2 | 240 | Crashes and rollbacks beside a dead or paused node | 15 | 15 | None |
+| 40410 | 2 | 220 | Rollbacks around an exclusion, paused and cut-off mounts | 17 | 10 | 2 of `no_conflict_within_site` |
+| 40409 | 2 | 240 | Faults of one node, with links of 4 Mbit/s | 31 | 26 | None |
+| 40411 | 3 | 150 | Paused, killed and cut-off mounts, paused quorums, restarts of a site | 26 | 9 | 1 of `refusal_time` |
+
+Neither checker aimed at the exclusion, so seeds 40407 and 40410 got new faults. In two of them, A and B commit while C is absent, and A then returns from an
+old disk: beside B, or beside C while B is paused. In the third, C returns, B is paused while it may still exclude C, and the old A then meets B without C.
+
+Neither checker reads remote data behind a partition during its faults. So seed 40409 partitioned the sites directly after a `sync` or a `status`, and read at the other site each unchanged file of
+over 4 KiB that the result covered. All 106 files that a `sync` covered were complete, and all 485 outside `data_seconds`.
+
+### Violations and verdicts
+
+| Observation | Verdict |
+|---|---|
+| Seed 40402: four `write` and two `open` calls failed with `EIO` after 16.9 to 20.8 s. Each began within 2.5 s of the kill of a mount, and the site then lost its quorum. | **Open: the product misses P1's time limit.** The times fit a wait for the dead holder's delegation, followed by the 12 s timeout of a call. Each wait is documented, but P1 says that the 15 s include the wait behind others. No data was lost. |
+| Seed 40411: a `write` failed with `EIO` after 31.2 s. It began 1.5 s after the kill of the other mount. The quorum was paused 7 s later, and the site restarted 20 s later. | **Open, likewise.** The log shows that it ended at the 30 s timeout for a blocked edit. The time until an eviction starts again with each new leader, which probably kept the dead holder's delegation alive. |
+| Seed 40407: with C paused, A restarted, and B crashed 3.9 s later. The site had no leader until C resumed. The other 14 crashes beside an absent node delayed a `mkdir` by at most 1.5 s. | **Open: the documents lack this limit.** No rule failed, because safety needs that wait. By the code, a new process of A makes its promise only once it finds C absent, and its connections to a paused C took about 4 s to time out. |
+| Seed 40410: `lockf.counter` got a conflict copy, which both sites report. Its writer's mount was paused for 22 s between `write` and `close`, and `close` gave `EIO`. | A documented change: the unsaved overwrite of a silent holder becomes a conflict copy. The copy held that writer's value. |
+| Seed 40408: a lock holder read 50, where the rule expected 51. The previous holder had read 50 and was then paused for 22 s, so it lost its lock, and saved 51 only afterwards. | A fault of the checker, which orders saves by the time of their lock. 50 was the current value. The late save succeeded because files that a lock guards only by convention are not fenced, as documented. |
+
+The 2 s limit is only counted by the second checker: 8 writes at sites with a quorum exceeded it, with up to 2.7 s. In seed 40406, the final walks
+began 2 s after the last fault and showed identical trees, but took 100 s at a load average of about 200. In seed 40401 they took 9 s. That was not traced.
+
+### Not checked
+
+- Later commits, among them changes to open files: `6619586d`, `b60240e1`, `8b2c7203`, `83601d0f` and `344dd57c`.
+- The loss and retirement of a site, and so the protected versions of P2. Whether the lag and `sync` cover the data of rewritten or deleted files.
+- Power loss, because a killed process keeps its unsynced writes. Full or corrupt disks, and permissions.
+- Snapshots, clones, tags and upgrades.
+- Five sites, separate machines, release builds, and runs of more than 4 minutes.

@@ -17,6 +17,9 @@ const MAX_PROBE_BYTES: u64 = 1 << 30;
 /// A probe that has found a write-back waits for the inode lock, which a waiting request can hold. A later one finds none.
 const FIRST_PROBE_INTERVAL: Duration = Duration::from_millis(2);
 const MAX_PROBE_INTERVAL: Duration = Duration::from_secs(1);
+/// From Linux 6.16, a probe takes a dirty page for a write-back. So while a program keeps storing and a waiting request
+/// holds the inode lock, no probe ends. After this time the pages are dropped, which suspends the stores.
+const DIRTY_PAGE_TIMEOUT: Duration = Duration::from_millis(30);
 /// A call on the pages of a waiting cached write that takes longer has reached the page that the write keeps locked.
 const WRITTEN_PAGE_TIMEOUT: Duration = Duration::from_millis(250);
 /// A call that takes longer beside a read-ahead can have reached one of its further pages.
@@ -151,9 +154,11 @@ impl Node {
             let Some(guard) = self.exclude_page_calls().await else { return };
             let result = self.mount.kernel.start_write_back(self.id).await;
             drop(guard);
-            match result {
-                Ok(()) => self.wait_for_write_backs(ALL_PAGES).await,
-                Err(_) => self.invalidate_range(ALL_PAGES).await,
+            let write_backs = self.wait_for_write_backs(ALL_PAGES);
+            if result.is_err() {
+                self.invalidate_range(ALL_PAGES).await;
+            } else if self.get_runtime().run_with_timeout(DIRTY_PAGE_TIMEOUT, write_backs).await.is_err() {
+                self.drop_all_pages().await;
             }
         };
         run_until(collection, self.wait_until(|_| self.has_truncation())).await;

@@ -44,7 +44,7 @@ handle. After the reader has got the new version, the editor's mapping shows it 
 | Give a program and a reader separate kernel inodes | The name has one inode at a time. In the probe, `/proc/PID/exe` shows the program as deleted once the name has another, so each `cat` of a running program would do that. |
 | Refuse the write with `ETXTBSY` | Not built. It cannot cover the write of another site. |
 
-The mount keeps the save and the program. A reader that opens the file again gets the new version.
+The mount keeps the save and the program. That limit now covers only `fstat`, mappings and `sendfile`: [a `read` names its handle](readers-beside-writers.md).
 
 ## A lease outlasts a stopped mount or a stopped clock
 

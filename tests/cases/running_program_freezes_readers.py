@@ -1,14 +1,25 @@
 #!/usr/bin/env python3
 """A process has a program's file open for reading, and starts the program. Another mount overwrites the file.
-Control: the program is not started. Right outcome: the write is refused, or the descriptor reads the new bytes."""
+Control: the program is not started. Right outcome: the write is refused, or the descriptor reads the new bytes. While the program
+runs, each read may instead fail with ESTALE."""
 
 import contextlib
+import errno
 import os
 import shutil
 import subprocess
 from pathlib import Path
 
-from common import IS_CONTROL, Cluster, Result, run_case
+from common import IS_CONTROL, Cluster, Result, run_case, wait_until
+
+
+def read_prefix(descriptor: int) -> bytes | None:
+    try:
+        return os.pread(descriptor, 3, 0)
+    except OSError as error:
+        if error.errno != errno.ESTALE:
+            raise
+        return None
 
 
 def check_read(work_directory: Path) -> Result:
@@ -16,12 +27,18 @@ def check_read(work_directory: Path) -> Result:
     path, other_path = (cluster.get_mount("austin", index) / "sleep" for index in range(2))
     shutil.copy("/bin/sleep", path)
     descriptor = os.open(path, os.O_RDONLY)
-    if not IS_CONTROL:
-        subprocess.Popen([path, "60"])
+    program = subprocess.Popen(["/bin/sleep" if IS_CONTROL else path, "60"])
+    read_prefix(descriptor)
     with contextlib.suppress(OSError):
         other_path.write_bytes(b"new")
-    content = os.pread(descriptor, 3, 0)
-    return Result(content == other_path.read_bytes()[:3], f"the descriptor reads {content!r}")
+    expected = other_path.read_bytes()[:3]
+    os.fstat(descriptor)
+    contents = {read_prefix(descriptor) for _ in range(3)}
+    program.kill()
+    program.wait()
+    has_recovered = wait_until(lambda: read_prefix(descriptor) == expected, 20)
+    is_current = contents <= ({expected} if IS_CONTROL else {expected, None})
+    return Result(is_current and has_recovered, f"the descriptor reads {contents}, {has_recovered=}")
 
 
 run_case(check_read)

@@ -20,7 +20,9 @@ pub enum Error {
         "other clients or chunk collections blocked or overtook the call until the timeout; the call had no effect"
     )]
     Contended,
-    #[error("the handle has not read the version that another handle of this client is using; the call had no effect")]
+    #[error(
+        "the handle needs another version than the one that another handle of this client is using; the call had no effect"
+    )]
     OtherVersionInUse,
     #[error("another client has taken over the file before this one had saved its edits; open the file again")]
     Fenced,

@@ -36,6 +36,7 @@ mod process_files;
 mod read_ahead;
 mod reply;
 mod revalidation;
+mod running_programs;
 mod self_calls;
 mod snapshots;
 mod splices;

@@ -32,6 +32,10 @@ impl MountPaths {
         }
     }
 
+    pub fn has_device(&self, major: u32, minor: u32) -> bool {
+        self.device.get().is_some_and(|device| device == format!("{major}:{minor}").as_bytes())
+    }
+
     /// The current paths of the root of the mount.
     pub fn list_mount_points(&self) -> Vec<PathBuf> {
         let mounts = list_root_mounts().into_iter().filter(|(device, _)| Some(device) == self.device.get());

@@ -3,10 +3,11 @@
 use std::cell::Cell;
 use std::rc::Rc;
 
+use pandofs_client::Attributes;
 use pandofs_client::open_file::File;
 
 use crate::node::Node;
-use crate::{Caller, HandleId, NodeId};
+use crate::{Caller, Error, HandleId, NodeId};
 
 pub struct Handle {
     pub(crate) id: HandleId,
@@ -14,6 +15,8 @@ pub struct Handle {
     pub(crate) node: Rc<Node>,
     /// The thread whose `open` can still be running.
     pub(crate) opener: Cell<Option<u32>>,
+    /// The thread that has opened the handle. It is the probable caller of an `fstat`, which names no handle.
+    pub(crate) owner: Cell<Option<u32>>,
     /// Whether the truncation of `O_TRUNC` can still follow. The kernel gets no attribute timeout meanwhile, so a `truncate`
     /// of the path first asks for the attributes, which `O_TRUNC` does not.
     pub(crate) may_truncate: Cell<bool>,
@@ -37,6 +40,15 @@ impl Handle {
     pub(crate) fn finish_open(&self) {
         self.opener.set(None);
         self.may_truncate.set(false);
+    }
+
+    /// Call before a read that bypasses the page cache. Returns the attributes of the version that it gets.
+    pub(crate) async fn prepare_direct_read(&self) -> Result<Attributes, Error> {
+        self.file.get_attributes().await?;
+        if self.file.has_overwritten_version() {
+            self.file.leave_overwritten_version().await?;
+        }
+        Ok(self.file.get_known_attributes())
     }
 
     /// Call before an edit. The inode lock keeps other callers from editing the file meanwhile.

@@ -127,7 +127,8 @@ impl Buffer {
         } else if state.get_visible_token() == current.into() || !is_usable {
             state.observe_attributes(current);
             // Without a lease, each read reaches `File::prepare_cached_read`.
-            let is_leased = is_usable && !state.handles.has_outdated_editor();
+            let has_stale_reader = state.is_overwritten() && state.handles.has_read_only_handle();
+            let is_leased = is_usable && !state.handles.has_outdated_editor() && !has_stale_reader;
             *self.shared.lease_end.lock() =
                 self.get_time() + if is_leased { client.get_stored_attribute_lease(&current) } else { Duration::ZERO };
         }

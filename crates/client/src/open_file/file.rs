@@ -22,6 +22,7 @@ pub struct File {
     pub(super) is_released: Cell<bool>,
     /// Set if a call that [may precede a read](Self::prepare_cached_read) has held the inode lock.
     pub(super) has_blocked_page_drop: Cell<bool>,
+    pub(super) keeps_version: Cell<bool>,
     cache: RefCell<Option<Rc<dyn PageCache>>>,
     thread: Cell<ThreadId>,
 }
@@ -41,6 +42,7 @@ impl File {
             is_delegated_elsewhere: false,
             is_released: Cell::new(false),
             has_blocked_page_drop: Cell::new(false),
+            keeps_version: Cell::new(false),
             cache: RefCell::default(),
             thread: Cell::new(client.thread),
         }
@@ -154,9 +156,11 @@ impl File {
         first.is_some_and(|first| first.id == self.buffer.id && first.lock_state().can_become_visible())
     }
 
-    /// A handle with the user and the access of this one, and the bytes of `other`.
+    /// A handle with the user and the access of this one, and the bytes of `other`. It [keeps](Self::keep_version) an overwritten version.
     pub fn join_handle(self, other: &Self) -> Self {
-        Self::new(&self.client, other.buffer.clone(), self.access)
+        let handle = Self::new(&self.client, other.buffer.clone(), self.access);
+        handle.keeps_version.set(other.is_overwritten());
+        handle
     }
 
     /// The size that this handle reads. Sends nothing.

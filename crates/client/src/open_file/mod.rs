@@ -27,6 +27,7 @@ mod lock_table;
 mod locks;
 mod open;
 mod outdated_handles;
+mod overwritten_versions;
 mod page_cache;
 mod read;
 mod recalls;

@@ -1,4 +1,4 @@
-//! The calls of *outdated* handles: writable ones whose buffer a lock has moved to the version of another site.
+//! The calls of *outdated* handles: writable ones whose buffer a lock or a reader has moved to the version of another site.
 //!
 //! `state::handles` has the rules. This module reports the reads of such handles, and moves a buffer back for the edit of a
 //! handle that knows nothing of the move. That edit then becomes a concurrent version, as it would without the move. See
@@ -16,13 +16,13 @@ use super::acquisition::Caller;
 use super::buffer::{Activity, Buffer};
 use super::state::{EditVerdict, HandleEvent};
 use super::versions::BaseChange;
-use crate::{Attributes, Error, LockOwner, ThreadId, VersionId};
+use crate::{Attributes, Error, LockOwner, Snapshot, ThreadId, VersionId};
 
 /// The base of a buffer before a move.
 pub(super) struct FormerBase {
     file: OpenFile,
     /// Keeps its chunks from being collected.
-    _editor: FileEditor,
+    editor: FileEditor,
 }
 
 impl File {
@@ -40,6 +40,23 @@ impl File {
 
     pub(super) fn is_outdated(&self) -> bool {
         self.buffer.lock_state().handles.is_outdated(self.id)
+    }
+
+    /// The bytes for a read by `thread` and their range, if this handle still reads its former version.
+    pub(super) fn take_former_snapshot(
+        &self,
+        thread: ThreadId,
+        offset: u64,
+        length: usize,
+    ) -> Option<(Snapshot, Range<u64>)> {
+        let version = self.buffer.lock_state().handles.find_readable_former_version(self.id)?;
+        if !self.is_readable() || self.is_locked_by(thread) {
+            return None;
+        }
+        let bases = self.buffer.former_bases.borrow();
+        let editor = &bases.iter().find(|base| base.file.content.version == version)?.editor;
+        let range = offset.min(editor.get_size())..offset.saturating_add(length as u64).min(editor.get_size());
+        Some((editor.take_snapshot(&range), range))
     }
 
     pub(super) fn record_content_use(&self, thread: ThreadId) {
@@ -79,7 +96,7 @@ impl Buffer {
         let content = Content { version, manifest: manifest.to_bytes(), ..target.content };
         self.former_bases.borrow_mut().push(FormerBase {
             file: OpenFile { attributes, content, is_created: false },
-            _editor: FileEditor::new(self.client.shared.chunks.clone(), manifest),
+            editor: FileEditor::new(self.client.shared.chunks.clone(), manifest),
         });
     }
 
@@ -114,6 +131,12 @@ impl Buffer {
         // The release of a closed handle runs in the background.
         let (locks, timeout) = (self.get_locks(), self.client.get_timeouts().page_drop);
         drop(self.client.get_runtime().run_with_timeout(timeout, locks.change_lock.lock()).await);
+        if self.may_have_stores() && self.lock_state().handles.do_editors_read_former_versions() {
+            // Any stores become edits, which prevent the restoration. A truncation blocks their write-back until the timeout.
+            let buffer = self.clone();
+            let task = self.client.run_detached(async move { drop(buffer.suspend_and_drop_pages().await) });
+            self.client.get_runtime().run_with_timeout(timeout, task).await.or(Err(Error::OtherVersionInUse))?;
+        }
         self.check_restoration()?;
         let _pause = self.start_activity(Activity::Pause);
         self.save_edits(&caller.client, false).await?;

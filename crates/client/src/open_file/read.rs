@@ -21,6 +21,9 @@ impl File {
     pub async fn read_at(&self, offset: u64, length: usize) -> Result<Bytes, Error> {
         let thread = self.get_thread();
         self.prepare_read().await?;
+        if let Some((snapshot, range)) = self.take_former_snapshot(thread, offset, length) {
+            return Ok(Box::pin(snapshot.read_padded(&range)).await?.into());
+        }
         self.record_read(thread)?;
         Ok(self.buffer.editor.read_range(offset, length).await?)
     }
@@ -28,6 +31,9 @@ impl File {
     /// A read whose result the page cache keeps. The bytes and the [page level](Self::get_page_level) are valid at its last poll.
     pub async fn read_pages(&self, offset: u64, length: usize) -> Result<Bytes, Error> {
         let (buffer, caller) = (&self.buffer, self.get_caller());
+        if self.is_writable() {
+            self.record_page_use();
+        }
         loop {
             let level = self.get_page_level();
             let _guards = (buffer.start_activity(Activity::Fill(level)), buffer.wait_for_level(&caller, level).await?);

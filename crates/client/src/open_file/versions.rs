@@ -92,6 +92,11 @@ impl Buffer {
         // The pages can have had stores, which are edits now.
         if let Some((target, change)) = self.select_version(visible, &grant.tip, mover) {
             self.replace_base(target, change)?;
+            if change == BaseChange::Move && mover == Some(Mover::ReadOnlyHandle) {
+                self.lock_state().handles.keep_former_versions_readable();
+            }
+        } else if matches!(grant.tip, BranchTip::Base { is_overwritten: true }) {
+            self.lock_state().record_overwritten_base();
         }
         self.lock_state().observe_visible_version(visible.attributes);
         *self.shared.lease_end.lock() = Duration::ZERO;

@@ -27,6 +27,7 @@ use self::descriptors::{Access, ControlDescriptor, ControlDirectory};
 use self::pool::ThreadPool;
 pub(crate) use self::pool::{Activity, leave_descriptor_table};
 pub(crate) use self::requests::CONTROL_HANDLE;
+pub(crate) use self::system_calls::read_status;
 use crate::kernel_cache::KernelCache;
 use crate::kernel_version::KERNEL_VERSION;
 use crate::mount_paths::MountPaths;
@@ -100,6 +101,10 @@ impl SelfCalls {
         }
         let directory = self.directory.clone();
         self.directory.pool.start_job(move || directory.close_detached_mount()).await;
+    }
+
+    pub fn is_own_device(&self, major: u32, minor: u32) -> bool {
+        self.directory.mount_paths.has_device(major, minor)
     }
 
     /// `None` unless `thread_id` is a control thread.

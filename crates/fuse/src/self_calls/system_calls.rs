@@ -7,13 +7,17 @@ use std::os::fd::{AsRawFd, BorrowedFd};
 use nix::errno::Errno;
 
 /// `sync_flag` is `AT_STATX_DONT_SYNC` or `AT_STATX_FORCE_SYNC`.
-pub(super) fn read_size(file: BorrowedFd, sync_flag: libc::c_int) -> nix::Result<u64> {
+pub(crate) fn read_status(file: BorrowedFd, sync_flag: libc::c_int) -> nix::Result<libc::statx> {
     // SAFETY: `statx` consists of integers, and the call writes nothing else.
     unsafe {
         let (mut status, flags) = (std::mem::zeroed::<libc::statx>(), libc::AT_EMPTY_PATH | sync_flag);
         Errno::result(libc::statx(file.as_raw_fd(), c"".as_ptr(), flags, libc::STATX_BASIC_STATS, &raw mut status))?;
-        Ok(status.stx_size)
+        Ok(status)
     }
+}
+
+pub(super) fn read_size(file: BorrowedFd, sync_flag: libc::c_int) -> nix::Result<u64> {
+    read_status(file, sync_flag).map(|status| status.stx_size)
 }
 
 /// An error of the call is that of an earlier write-back, which the mount has reported itself.

@@ -28,10 +28,27 @@ impl Vfs {
             reader.may_truncate.set(false);
             reader.file.prepare_cached_read(ThreadId(thread)).await;
             if !reader.id.is_direct() {
+                let attributes = node.start_read(&reader.file, thread).await?;
+                if !reader.file.has_overwritten_version() {
+                    return Ok(Some(attributes));
+                }
+                reader.file.leave_overwritten_version().await?;
                 return node.start_read(&reader.file, thread).await.map(Some);
             }
         }
-        node.prepare_attribute_reply(file).await.map(Some)
+        let attributes = node.prepare_attribute_reply(file).await?;
+        // `tail -f` reads only after `fstat` has shown a change.
+        if handle.is_none()
+            && file.is_overwritten()
+            && let Some(reader) = node.find_handle(|other| other.owner.get() == Some(thread))
+            && reader.file.has_overwritten_version()
+            && node.find_handle(|other| other.owner.get() == Some(thread) && other.id.is_writable()).is_none()
+        {
+            // The call can also be for another handle, so only the next `read` reports an error.
+            let _ = reader.file.leave_overwritten_version().await;
+            return node.prepare_attribute_reply(file).await.map(Some);
+        }
+        Ok(Some(attributes))
     }
 
     /// The attributes for a request on a control descriptor, which must not wait.

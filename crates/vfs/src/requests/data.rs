@@ -30,7 +30,7 @@ impl Vfs {
         if id.is_direct() && !self.mount.features.can_map_direct_handles {
             handle.node.collect_mapped_stores().await;
         }
-        handle.file.get_attributes().await?;
+        handle.prepare_direct_read().await?;
         if id.is_mappable() {
             handle.node.record_editor_read();
         }
@@ -76,7 +76,7 @@ impl Vfs {
         target.set_editing_user(caller);
         let source_size = {
             let _wait = target.node.start_activity(Activity::SourceWait);
-            source.file.get_attributes().await?.size
+            source.prepare_direct_read().await?.size
         };
         let length = length.min(source_size.saturating_sub(source_offset));
         let snapshot = source.file.read_snapshot(&(source_offset..source_offset + length))?;

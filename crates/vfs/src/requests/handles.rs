@@ -35,6 +35,7 @@ impl Vfs {
         }
         let handle = self.attach_file(node, file, flags).await;
         handle.opener.set(Some(thread));
+        handle.owner.set(Some(thread));
         if handle.id.is_readable() || flags.is_append {
             handle.node.wait_for_current_cache().await?;
         }
@@ -54,6 +55,7 @@ impl Vfs {
         let is_open = self.find_node(node).is_some();
         let handle = self.attach_file(node, file, flags).await;
         handle.opener.set(Some(thread));
+        handle.owner.set(Some(thread));
         handle.awaits_permission_check.set(true);
         // The kernel does not truncate a file that it believes to be new.
         if is_open && flags.options.truncate {
@@ -74,12 +76,16 @@ impl Vfs {
         if flags.is_append && !id.is_readable() {
             file.set_append_only();
         }
+        if !id.is_direct() {
+            file.record_page_use();
+        }
         node.change_inode(file.get_known_attributes().inode);
         let handle = Rc::new(Handle {
             id,
             file,
             node: node.clone(),
             opener: Cell::new(None),
+            owner: Cell::new(None),
             may_truncate: Cell::new(false),
             awaits_permission_check: Cell::new(false),
             has_locked: Cell::new(false),

@@ -26,7 +26,10 @@ pub(crate) enum EditVerdict {
 /// The call for which a buffer leaves its branch for the visible version.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Mover {
+    /// Any call for the attributes, while some handle can read.
     Reader,
+    /// A read through a handle that cannot write.
+    ReadOnlyHandle,
     FirstLock(HandleId),
 }
 
@@ -37,6 +40,8 @@ pub(crate) enum HandleEvent {
     /// The application has got bytes, or has used the size in a call on the handle.
     Used,
     ReadUnderLock,
+    /// The handle has a mapping, or reads through the page cache.
+    UsedPages,
     Edited {
         has_lock: bool,
     },
@@ -56,6 +61,8 @@ pub(crate) struct MovedVersion {
 struct FormerView {
     base: MovedVersion,
     unread_size: Option<u64>,
+    /// Whether the handle still reads this version, unless it has a lock.
+    is_readable: bool,
 }
 
 #[derive(Debug)]
@@ -64,6 +71,7 @@ struct Handle {
     uid: u32,
     is_mappable: bool,
     is_append_only: bool,
+    uses_pages: bool,
     /// It had no lock at its last edit. Its output can be unfinished, so no other handle moves the buffer.
     is_last_edit_unlocked: bool,
     /// Set if the handle is *outdated*: the size of the version that it has not read.
@@ -99,6 +107,7 @@ impl Handles {
             uid,
             is_mappable: false,
             is_append_only: false,
+            uses_pages: false,
             is_last_edit_unlocked: false,
             unread_size: None,
             former: None,
@@ -117,6 +126,7 @@ impl Handles {
         match event {
             HandleEvent::DeclaredMappable => handle.is_mappable = true,
             HandleEvent::DeclaredAppendOnly => handle.is_append_only = true,
+            HandleEvent::UsedPages => handle.uses_pages = true,
             HandleEvent::Used => handle.former = None,
             HandleEvent::ReadUnderLock => (handle.unread_size, handle.former) = (None, None),
             HandleEvent::Edited { has_lock } => {
@@ -130,7 +140,11 @@ impl Handles {
     /// `restored`, the handles with that version regain their former state.
     pub fn record_move(&mut self, source: MovedVersion, target: MovedVersion, restored: Option<VersionId>) {
         for handle in self.handles.values_mut().filter(|handle| handle.is_writable()) {
-            let view = handle.former.unwrap_or(FormerView { base: source, unread_size: handle.unread_size });
+            let view = handle.former.unwrap_or(FormerView {
+                base: source,
+                unread_size: handle.unread_size,
+                is_readable: false,
+            });
             (handle.unread_size, handle.former) = match Some(view.base.version) == restored {
                 true => (view.unread_size, None),
                 false => (Some(target.size), Some(view).filter(|_| !handle.is_append_only)),
@@ -138,6 +152,21 @@ impl Handles {
         }
         let mappings = self.handles.iter().filter(|(_, handle)| handle.is_mappable && handle.unread_size.is_some());
         (self.outdated_mappings, self.moved_to) = (mappings.map(|(id, _)| *id).collect(), Some(target.version));
+    }
+
+    /// Call after the move of a [`Mover::ReadOnlyHandle`].
+    pub fn keep_former_versions_readable(&mut self) {
+        self.handles.values_mut().filter_map(|handle| handle.former.as_mut()).for_each(|view| view.is_readable = true);
+    }
+
+    /// The former version that the handle `id` reads while it has no lock.
+    pub fn find_readable_former_version(&self, id: HandleId) -> Option<VersionId> {
+        self.handles.get(&id)?.former.filter(|view| view.is_readable).map(|view| view.base.version)
+    }
+
+    /// Whether only read-only handles are known to have used the pages of the base.
+    pub fn do_editors_read_former_versions(&self) -> bool {
+        self.handles.iter().all(|(&id, handle)| !handle.is_mappable || self.find_readable_former_version(id).is_some())
     }
 
     /// A commit has left its base as a concurrent version, which has the bytes that the outdated handles have not read.
@@ -168,6 +197,7 @@ impl Handles {
             _ if handle.access == AccessMask::EXECUTE => false,
             _ if !handle.is_writable() || handle.is_append_only => true,
             Mover::Reader => false,
+            Mover::ReadOnlyHandle => !handle.is_last_edit_unlocked && !handle.uses_pages,
             Mover::FirstLock(locker) => id == locker || !handle.is_last_edit_unlocked,
         })
     }
@@ -216,6 +246,10 @@ impl Handles {
 
     pub fn has_reader(&self) -> bool {
         self.handles.values().any(|handle| handle.access != AccessMask::WRITE)
+    }
+
+    pub fn has_read_only_handle(&self) -> bool {
+        self.handles.values().any(|handle| handle.access == AccessMask::READ)
     }
 
     pub fn has_mappable_handle(&self) -> bool {

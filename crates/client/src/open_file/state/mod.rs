@@ -70,6 +70,8 @@ pub(super) struct FileState {
     base: Attributes,
     /// The visible version, as of the last reply that has also told the tip of the branch.
     visible: (ChangeToken, Option<VersionId>),
+    /// A base that had no successor on its branch, and that another site had overwritten.
+    overwritten_base: Option<VersionId>,
     linkage: Linkage,
     health: Health,
     failure: Option<Failure>,
@@ -92,6 +94,7 @@ impl FileState {
             handles: Handles::default(),
             base,
             visible: (base.into(), base.version),
+            overwritten_base: None,
             linkage: Linkage::Linked,
             health: Health::Usable,
             failure: None,
@@ -137,6 +140,16 @@ impl FileState {
     /// Whether the visible version is one that the buffer has not followed.
     pub fn is_diverged(&self) -> bool {
         self.visible.1 != self.base.version
+    }
+
+    /// Whether the content of the buffer is no longer a version of the file, not even a concurrent one.
+    pub fn is_overwritten(&self) -> bool {
+        let is_held = self.is_pinned() || self.has_writers() && self.overwritten_base == self.base.version;
+        self.is_diverged() && is_held && !self.is_dirty() && self.base.link_count > 0
+    }
+
+    pub fn record_overwritten_base(&mut self) {
+        self.overwritten_base = self.base.version;
     }
 
     /// Whether a new handle may share the buffer. A commit makes its version the visible one.

@@ -66,6 +66,7 @@ describe the code as it was when they were written. [The manual](../README.md#do
 - [The order of unsaved writes and other changes](write-order.md)
 - [Which version a writer edits after a remote write](remote-version-views.md)
 - [Wrong answers that a FUSE mount cannot prevent](kernel-limits.md)
+- [A reader beside a writer or a running program](readers-beside-writers.md)
 
 ## Operating a cluster
 

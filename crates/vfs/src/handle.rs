@@ -47,6 +47,8 @@ impl Handle {
         self.file.get_attributes().await?;
         if self.file.has_overwritten_version() {
             self.file.leave_overwritten_version().await?;
+            // The kernel ends a copy at its own size.
+            self.node.wait_for_current_cache().await?;
         }
         Ok(self.file.get_known_attributes())
     }

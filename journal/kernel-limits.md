@@ -2,7 +2,7 @@
 
 ## Problem
 
-Eight cases still fail with [delegations](open-file-layer.md). Each got a real attempt. This entry says what that did, and why no fix
+Eight cases failed with [delegations](open-file-layer.md). Each got a real attempt. This entry says what that did, and where no fix
 remains. The *probes* are those of [`experiments/kernel-limits`](../experiments/kernel-limits), a FUSE server without any code of the product.
 Timings are from a debug build on a busy machine.
 
@@ -17,14 +17,25 @@ Case: `syncfs_skips_open_files`. The mount commits all files when it gets the re
 | Mount as `fuseblk`, on a loop device | **The probe gets the request on 7.3**, but not on the older kernels of `results.txt`. |
 | Commit each `write` before it returns, as with `O_DSYNC` | It works everywhere. A write of 4 KiB took 1.3 to 1.6 ms instead of 43 to 93 µs, and others would see each partial rewrite. |
 
-So `fuseblk` is a fix for root on a few recent kernels, until 7.47 replaces it. It was not taken. The mount would have the type
-`fuseblk.pandofs` and a loop device as its source, but only on those kernels, where fstab entries and scripts rely on `fuse.pandofs` and `pandofs:SITE`.
-The limit would remain for all other hosts.
+`fuseblk` was first rejected, because fstab entries rely on the source `pandofs:SITE`. It is now used, and the case passes.
+
+- **Source.** The mount table shows the path of the device as it was passed. So a thread passes the relative path `pandofs:SITE`, a symbolic link in a
+  temporary directory. `mount --all` then recognizes the fstab entry. The type, `fuseblk.pandofs`, cannot be chosen.
+- **Device.** It is backed by an empty memfd, and has `LO_FLAGS_AUTOCLEAR`. After a crash, it is released with the dead mount.
+- **Only where it helps.** The mount reads the protocol version from the `INIT` of a file system that it creates with `fsopen` and never attaches.
+  From 7.47, before Linux 6.18, if it is read-only, or without a loop device, it keeps the plain type. The bound of 6.18 is recalled from the kernel's history,
+  and only 5.10, 6.1 and 7.3 were probed. A kernel with 7.47 was not available.
+- **Traps.** The last unmount of this type waits for a reply to `DESTROY`, and the read-ahead setting is under another name in `/sys/class/bdi`.
+
+`block_mount_follows_fstab` checks these. The limit remains for all other mounts.
 
 ## Squashed root passes `access`, and can watch
 
 Cases: `squashed_root_cannot_watch_outside_pid_namespace` and `squashed_root_cannot_watch_searchable_directory`. The kernel decides these
 calls alone, and lets root pass. `squashed_root_passes_directory_access` passes, because the mount reads the caller's system call from `/proc`.
+
+So does `squashed_root_of_32_bit_program_is_checked`. The table of numbers follows the caller's ELF class. That comes from `/proc/PID/auxv`, since
+`/proc/PID/exe` can be a file of the mount, and is read only if the stack pointer fits into 32 bits. The i386 table is tested; those for x32 and ARM are not.
 
 | Attempt | Result |
 |---|---|

@@ -4,13 +4,16 @@ Control: it calls `fsync`. Right outcome: if the call has succeeded, another mou
 
 import ctypes
 import os
+import re
 import signal
 from pathlib import Path
 
-from common import IS_CONTROL, Cluster, Result, find_processes, run_case
+from common import IS_CONTROL, Cluster, MissingRequirementError, Result, find_processes, run_case
 
 
 def check_durability(work_directory: Path) -> Result:
+    if [int(number) for number in re.findall(r"\d+", os.uname().release)[:2]] < [6, 18]:
+        raise MissingRequirementError("the case needs Linux 6.18")
     cluster = Cluster(work_directory, "--sites 1 --shards 2 --mounts 2")
     mount, libc = cluster.get_mount("austin"), ctypes.CDLL(None)
     (mount_pid,) = find_processes(mount)
@@ -23,4 +26,4 @@ def check_durability(work_directory: Path) -> Result:
     return Result(status != 0 or content == b"new", f"{status=}, {content=}")
 
 
-run_case(check_durability)
+run_case(check_durability, needs_root=True)

@@ -8,6 +8,7 @@
 
 mod adapter;
 mod attributes;
+mod block_mount;
 mod collision_positions;
 mod context;
 mod control;
@@ -25,6 +26,7 @@ mod kernel_cache;
 mod kernel_version;
 mod last_attributes;
 mod lookup;
+mod loop_device;
 mod mount;
 mod mount_paths;
 mod negotiation;
@@ -42,6 +44,7 @@ mod snapshots;
 mod splices;
 mod squashed_root;
 mod system_call;
+mod system_call_numbers;
 mod threads;
 mod timeouts;
 mod walker;

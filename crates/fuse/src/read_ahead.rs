@@ -10,6 +10,9 @@ const READ_AHEAD_KIB: u32 = 2048;
 /// on the event loop.
 pub(crate) fn raise_read_ahead(mountpoint: &Path) -> io::Result<()> {
     let device = fs::metadata(mountpoint)?.dev();
-    let path = format!("/sys/class/bdi/{}:{}/read_ahead_kb", libc::major(device), libc::minor(device));
+    let (major, minor) = (libc::major(device), libc::minor(device));
+    // Major number 0 stands for no block device.
+    let suffix = if major == 0 { "" } else { "-fuseblk" };
+    let path = format!("/sys/class/bdi/{major}:{minor}{suffix}/read_ahead_kb");
     fs::write(path, READ_AHEAD_KIB.to_string())
 }

@@ -8,17 +8,22 @@ use pandofs_client::{AccessMask, FileKind};
 
 use crate::context::MountState;
 use crate::convert::to_open_options;
+use crate::system_call_numbers::CallKind;
 
 /// The kernel shows the arguments only once the thread sleeps.
 const MAX_ATTEMPT_COUNT: usize = 1000;
 pub(crate) const SYSTEM_CALL_TIMEOUT: Duration = Duration::from_secs(1);
 const POLL_INTERVAL: Duration = Duration::from_millis(1);
+/// `AT_PHENT` and the size of a program header of `ELFCLASS32`, as an entry of a 32-bit auxiliary vector.
+const ELF_CLASS_32_ENTRY: [[u8; 4]; 2] = [4u32.to_ne_bytes(), 32u32.to_ne_bytes()];
+/// The first arguments of `socketcall` for `connect`, `sendto`, `sendmsg` and `sendmmsg`.
+#[cfg(target_arch = "x86_64")]
+const SENDING_SOCKET_CALLS: [u64; 4] = [3, 11, 16, 20];
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) struct SystemCall {
-    number: libc::c_long,
+    kind: CallKind,
     arguments: [u64; 6],
-    is_32_bit: bool,
 }
 
 impl SystemCall {
@@ -28,7 +33,10 @@ impl SystemCall {
         for _ in 0..MAX_ATTEMPT_COUNT {
             let text = Self::read_text(mount, thread_id).await?;
             if !text.starts_with("running") {
-                return Self::parse(&text);
+                let (number, arguments, stack_pointer) = Self::parse(&text)?;
+                let is_32_bit = u32::try_from(stack_pointer).is_ok() && has_elf_class_32(mount, thread_id).await?;
+                let classify = if is_32_bit { CallKind::from_32_bit_number } else { CallKind::from_native_number };
+                return Some(Self { kind: classify(number), arguments });
             }
             runtime.sleep(POLL_INTERVAL).await;
         }
@@ -41,7 +49,8 @@ impl SystemCall {
         mount.system_call_reader.parse_file(mount.client.get_runtime(), path, str::to_owned).await
     }
 
-    fn parse(text: &str) -> Option<Self> {
+    /// Returns the number, the arguments and the stack pointer.
+    fn parse(text: &str) -> Option<(libc::c_long, [u64; 6], u64)> {
         let mut fields = text.split_ascii_whitespace();
         let number = fields.next()?.parse().ok()?;
         // A worker of io_uring has no program counter, and the other registers of the thread that started it.
@@ -49,62 +58,57 @@ impl SystemCall {
         let mut registers = fields.map(|field| u64::from_str_radix(field.trim_start_matches("0x"), 16).ok());
         let stack_pointer = registers.next_back()??;
         let arguments = registers.collect::<Option<Vec<_>>>()?.try_into().ok()?;
-        Some(Self { number, arguments, is_32_bit: u32::try_from(stack_pointer).is_ok() })
+        Some((number, arguments, stack_pointer))
     }
 
     /// Whether the number tells what the call does.
     pub fn is_identified(&self) -> bool {
-        !self.is_32_bit && self.number != libc::SYS_io_uring_enter
+        self.kind != CallKind::Unknown
     }
 
     /// `true` for `RWF_APPEND`, and `false` for `RWF_NOAPPEND`. FUSE passes only the flags of the handle.
     pub fn get_append_flag(&self) -> Option<bool> {
-        let flags = if self.number == libc::SYS_pwritev2 { self.arguments[5] as libc::c_int } else { 0 };
+        let flags = if self.kind == CallKind::Pwritev2 { self.arguments[5] as libc::c_int } else { 0 };
         (flags & (libc::RWF_APPEND | libc::RWF_NOAPPEND) != 0).then_some(flags & libc::RWF_APPEND != 0)
     }
 
-    /// `/proc` does not tell whether the number is that of a 32-bit program.
     pub fn may_be_rename(&self) -> bool {
-        match self.number {
-            #[cfg(target_arch = "x86_64")]
-            libc::SYS_rename | libc::SYS_renameat | libc::SYS_renameat2 => true,
-            // The same calls on i386.
-            number => !cfg!(target_arch = "x86_64") || [38, 302, 353].contains(&number),
-        }
+        self.kind == CallKind::Rename || !cfg!(target_arch = "x86_64")
     }
 
     pub fn is_chown(&self) -> bool {
-        match self.number {
-            #[cfg(target_arch = "x86_64")]
-            libc::SYS_chown | libc::SYS_lchown => true,
-            number => number == libc::SYS_fchown || number == libc::SYS_fchownat,
-        }
+        self.kind == CallKind::Chown
     }
 
     /// The access that the call needs to a file of `kind` at the end of its path, if no node checks that.
     pub async fn read_access_mask(&self, mount: &MountState, thread_id: u32, kind: FileKind) -> Option<AccessMask> {
         let [_, second, third, ..] = self.arguments;
-        let open_flags = match (self.number, kind) {
+        let open_flags = match (self.kind, kind) {
+            (CallKind::Access, _) => return Some(AccessMask(second as u8)),
+            (CallKind::AccessAt, _) => return Some(AccessMask(third as u8)),
+            (CallKind::AddWatch, _) => return Some(AccessMask::READ),
+            (CallKind::Send, FileKind::Socket) | (CallKind::Creat, FileKind::Fifo) => return Some(AccessMask::WRITE),
             #[cfg(target_arch = "x86_64")]
-            (libc::SYS_access, _) => return Some(AccessMask(second as u8)),
-            (libc::SYS_faccessat | libc::SYS_faccessat2, _) => return Some(AccessMask(third as u8)),
-            (libc::SYS_inotify_add_watch, _) => return Some(AccessMask::READ),
-            (libc::SYS_connect | libc::SYS_sendto | libc::SYS_sendmsg | libc::SYS_sendmmsg, FileKind::Socket) => {
-                return Some(AccessMask::WRITE);
+            (CallKind::SocketCall, FileKind::Socket) => {
+                return SENDING_SOCKET_CALLS.contains(&self.arguments[0]).then_some(AccessMask::WRITE);
             }
-            #[cfg(target_arch = "x86_64")]
-            (libc::SYS_creat, FileKind::Fifo) => return Some(AccessMask::WRITE),
-            #[cfg(target_arch = "x86_64")]
-            (libc::SYS_open, FileKind::Fifo) => second,
-            (libc::SYS_openat, FileKind::Fifo) => third,
+            (CallKind::Open, FileKind::Fifo) => second,
+            (CallKind::OpenAt, FileKind::Fifo) => third,
             // `open_how` starts with the flags.
-            (libc::SYS_openat2, FileKind::Fifo) => {
+            (CallKind::OpenAt2, FileKind::Fifo) => {
                 u64::from_ne_bytes(read_memory(mount, thread_id, third, size_of::<u64>()).await?.try_into().ok()?)
             }
             _ => return None,
         };
         Some(to_open_options(OpenFlags(open_flags as i32)).get_required_access())
     }
+}
+
+/// Reads the auxiliary vector, because `/proc/PID/exe` can be a file of this mount.
+async fn has_elf_class_32(mount: &MountState, thread_id: u32) -> Option<bool> {
+    let read = move || std::fs::read(format!("/proc/{thread_id}/auxv"));
+    let vector = mount.system_call_reader.run_read(mount.client.get_runtime(), read).await?;
+    Some(vector.chunks_exact(8).any(|entry| entry == ELF_CLASS_32_ENTRY.as_flattened()))
 }
 
 async fn read_memory(mount: &MountState, thread_id: u32, address: u64, length: usize) -> Option<Vec<u8>> {

@@ -1,0 +1,93 @@
+//! The numbers of the system calls that a mount treats specially, for native and for 32-bit programs.
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum CallKind {
+    Access,
+    AccessAt,
+    AddWatch,
+    Chown,
+    Creat,
+    Open,
+    OpenAt,
+    OpenAt2,
+    Pwritev2,
+    Rename,
+    /// It connects or sends to an address.
+    Send,
+    /// Its first argument selects a call on a socket.
+    #[cfg(target_arch = "x86_64")]
+    SocketCall,
+    /// The number does not tell what the call does.
+    Unknown,
+    Other,
+}
+
+impl CallKind {
+    pub fn from_native_number(number: libc::c_long) -> Self {
+        match number {
+            #[cfg(target_arch = "x86_64")]
+            libc::SYS_access => Self::Access,
+            libc::SYS_faccessat | libc::SYS_faccessat2 => Self::AccessAt,
+            libc::SYS_inotify_add_watch => Self::AddWatch,
+            #[cfg(target_arch = "x86_64")]
+            libc::SYS_chown | libc::SYS_lchown => Self::Chown,
+            libc::SYS_fchown | libc::SYS_fchownat => Self::Chown,
+            #[cfg(target_arch = "x86_64")]
+            libc::SYS_creat => Self::Creat,
+            #[cfg(target_arch = "x86_64")]
+            libc::SYS_open => Self::Open,
+            libc::SYS_openat => Self::OpenAt,
+            libc::SYS_openat2 => Self::OpenAt2,
+            libc::SYS_pwritev2 => Self::Pwritev2,
+            #[cfg(target_arch = "x86_64")]
+            libc::SYS_rename | libc::SYS_renameat | libc::SYS_renameat2 => Self::Rename,
+            libc::SYS_connect | libc::SYS_sendto | libc::SYS_sendmsg | libc::SYS_sendmmsg => Self::Send,
+            libc::SYS_io_uring_enter => Self::Unknown,
+            _ => Self::Other,
+        }
+    }
+
+    /// The numbers are those of `asm/unistd_32.h` and `asm/unistd_x32.h`.
+    #[cfg(target_arch = "x86_64")]
+    pub fn from_32_bit_number(number: libc::c_long) -> Self {
+        const X32_BIT: libc::c_long = 1 << 30;
+        match (number & X32_BIT != 0, number & !X32_BIT) {
+            (false, 33) => Self::Access,
+            (false, 307 | 439) => Self::AccessAt,
+            (false, 292) => Self::AddWatch,
+            (false, 16 | 95 | 182 | 198 | 207 | 212 | 298) => Self::Chown,
+            (false, 8) => Self::Creat,
+            (false, 5) => Self::Open,
+            (false, 295) => Self::OpenAt,
+            (false, 437) => Self::OpenAt2,
+            (false, 379) | (true, 547) => Self::Pwritev2,
+            (false, 38 | 302 | 353) => Self::Rename,
+            (false, 345 | 362 | 369 | 370) | (true, 518 | 538) => Self::Send,
+            (false, 102) => Self::SocketCall,
+            (false, 426) => Self::Unknown,
+            (false, _) => Self::Other,
+            (true, number) => Self::from_native_number(number),
+        }
+    }
+
+    /// The numbers are those of ARM's `asm/unistd-eabi.h`.
+    #[cfg(not(target_arch = "x86_64"))]
+    pub fn from_32_bit_number(number: libc::c_long) -> Self {
+        match number {
+            _ if !cfg!(target_arch = "aarch64") => Self::Unknown,
+            33 => Self::Access,
+            334 | 439 => Self::AccessAt,
+            317 => Self::AddWatch,
+            16 | 95 | 182 | 198 | 207 | 212 | 325 => Self::Chown,
+            8 => Self::Creat,
+            5 => Self::Open,
+            322 => Self::OpenAt,
+            437 => Self::OpenAt2,
+            393 => Self::Pwritev2,
+            38 | 329 | 382 => Self::Rename,
+            283 | 290 | 296 | 374 => Self::Send,
+            426 => Self::Unknown,
+            _ => Self::Other,
+        }
+    }
+}

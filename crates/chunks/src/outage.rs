@@ -1,9 +1,11 @@
 //! Makes a client's chunk writes fail together with its other calls when a quorum is lost.
 
 use std::rc::Rc;
+use std::time::Duration;
 
 use pandofs_transport::{NodeId, OutageDetector, Target};
 
+use crate::chunk::ChunkId;
 use crate::protocol::PutMessage;
 use crate::replicas::{QUORUM, RETRY_DELAY, Replicas};
 use crate::{ChunkClient, ChunkError};
@@ -17,16 +19,43 @@ impl ChunkClient {
     pub(crate) async fn write_chunk(&self, message: &PutMessage) -> Result<(), ChunkError> {
         let mut nodes = self.replicas.list_write_nodes(&message.chunk);
         nodes.sort_unstable();
-        self.run_write(Target::ChunkNodes(nodes), self.replicas.write_chunk(message)).await
+        self.run_write(Target::ChunkNodes(nodes), || self.replicas.write_chunk(message)).await
     }
 
-    pub(crate) async fn run_write(
+    /// The time until which a read that has started at `start_time` waits for the nodes of this site. `None` if a quorum of
+    /// those of `chunk` answers.
+    pub(crate) fn find_outage_deadline(&self, chunk: &ChunkId, start_time: Duration) -> Option<Duration> {
+        self.replicas.check_peers(chunk).err()?;
+        Some(start_time + self.outage_detector.get()?.get_call_timeout())
+    }
+
+    /// Repeats the write from `start_write` until it has found a quorum, or the call timeout has elapsed.
+    pub(crate) async fn run_write<F: Future<Output = Result<(), ChunkError>>>(
         &self,
         target: Target,
-        write: impl Future<Output = Result<(), ChunkError>>,
+        start_write: impl Fn() -> F,
     ) -> Result<(), ChunkError> {
-        let Some(detector) = self.outage_detector.get() else { return write.await };
-        let call = async { Some(write.await).filter(|result| *result != Err(ChunkError::NoQuorum)) };
+        let Some(detector) = self.outage_detector.get() else { return start_write().await };
+        let deadline = self.runtime.get_monotonic_time() + detector.get_call_timeout();
+        let repeat_write = async {
+            loop {
+                self.runtime.sleep_with_jitter(RETRY_DELAY).await;
+                match Box::pin(start_write()).await {
+                    Err(ChunkError::NoQuorum) => {}
+                    result => return result,
+                }
+            }
+        };
+        // The first attempt has no deadline, because it waits for as long as slow disks make progress.
+        let call = async {
+            match start_write().await {
+                Err(ChunkError::NoQuorum) => {
+                    let timeout = deadline.saturating_sub(self.runtime.get_monotonic_time());
+                    self.runtime.run_with_timeout(timeout, repeat_write).await.ok()
+                }
+                result => Some(result),
+            }
+        };
         let create_probe = || wait_for_quorum(self.replicas.clone(), target);
         detector.run_call(target, call, create_probe).await.unwrap_or(Err(ChunkError::NoQuorum))
     }

@@ -18,6 +18,8 @@ enum State {
     Pending,
     EffectStarted,
     Cancelled,
+    /// An effect has started, but the caller no longer waits for its outcome.
+    Abandoned,
 }
 
 #[derive(Clone, Default)]
@@ -27,6 +29,13 @@ impl Cancellation {
     /// Returns `false`, and cancels nothing, if an effect has started.
     pub fn cancel_calls(&self) -> bool {
         self.enter_state(State::Cancelled)
+    }
+
+    /// Stops repeating a call whose effect has started. As after a timeout, an attempt that has been sent can still take effect.
+    pub fn abandon_calls(&self) {
+        if !self.cancel_calls() {
+            self.0.send_replace(State::Abandoned);
+        }
     }
 
     fn enter_state(&self, state: State) -> bool {
@@ -56,10 +65,19 @@ impl Client {
     }
 
     pub(crate) async fn wait_cancellably<T>(&self, wait: impl Future<Output = T>) -> Result<T, Error> {
-        let Some(cancellation) = self.shared.cancellation.borrow().clone() else { return Ok(wait.await) };
-        match select(pin!(wait), pin!(cancellation.0.subscribe().wait_for(|state| *state == State::Cancelled))).await {
-            Either::Left((output, _)) => Ok(output),
-            Either::Right(_) => Err(Error::Cancelled),
+        self.run_until_state(State::Cancelled, wait).await.ok_or(Error::Cancelled)
+    }
+
+    pub(crate) async fn run_until_abandoned<T>(&self, call: impl Future<Output = T>) -> Option<T> {
+        self.run_until_state(State::Abandoned, call).await
+    }
+
+    async fn run_until_state<T>(&self, expected: State, work: impl Future<Output = T>) -> Option<T> {
+        let (work, cancellation) = (pin!(work), self.shared.cancellation.borrow().clone());
+        let Some(cancellation) = cancellation else { return Some(work.await) };
+        match select(work, pin!(cancellation.0.subscribe().wait_for(|state| *state == expected))).await {
+            Either::Left((output, _)) => Some(output),
+            Either::Right(_) => None,
         }
     }
 

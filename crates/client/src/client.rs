@@ -2,6 +2,7 @@
 
 use std::cell::{Cell, RefCell};
 use std::rc::Rc;
+use std::time::Duration;
 
 use pandofs_chunks::{ChunkClient, ChunkOptions};
 use pandofs_protocol::{Call, HandleTicket, Reply, ShardMap};
@@ -81,6 +82,16 @@ impl Client {
         Self { thread, ..self.clone() }
     }
 
+    /// Sets how long the calls of all clones wait for a quorum at their site. With [`crate::HARD_CALL_TIMEOUT`], they wait
+    /// until it returns. A call that is running keeps its timeout.
+    pub fn set_call_timeout(&self, timeout: Duration) {
+        self.shared.connection.outage_detector.set_call_timeout(timeout);
+    }
+
+    pub fn get_call_timeout(&self) -> Duration {
+        self.shared.connection.get_call_timeout()
+    }
+
     pub fn get_credentials(&self) -> &Credentials {
         &self.credentials
     }
@@ -122,6 +133,10 @@ impl Client {
         }
         let mut call = PendingCall::new(self.credentials.clone(), call);
         call.set_handle_ticket(self.handle_ticket);
-        self.shared.connection.send_call(&mut call).await
+        let connection = &self.shared.connection;
+        match self.run_until_abandoned(connection.send_call(&mut call)).await {
+            Some(result) => result,
+            None => Err(call.create_timeout_error(connection.select_shard(&call))),
+        }
     }
 }

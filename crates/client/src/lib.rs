@@ -43,4 +43,5 @@ pub use pandofs_protocol::{
     LockRange, MappedIds, NameHash, PathComponent, Rename, Statistics, TimeUpdate, VersionId, XattrMode,
     is_directory_inode, limits, mode_bits,
 };
+pub use pandofs_transport::{DEFAULT_CALL_TIMEOUT, HARD_CALL_TIMEOUT};
 pub use pandofs_types::LeaseKey;

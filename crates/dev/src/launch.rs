@@ -202,8 +202,9 @@ impl Launcher<'_> {
         unmount(&mount_point)?;
         fs::create_dir_all(&mount_point).with_context(|| format!("cannot create {mount_point:?}"))?;
         let log_path = get_log_path(self.directory, &format!("mount-{name}"));
-        let mount =
-            MountProcess::spawn(self.executable, self.directory, &["--site", site_name], &mount_point, &log_path)?;
+        let arguments = self.state.settings.mount_arguments.iter().map(String::as_str);
+        let options = Vec::from_iter(["--site", site_name].into_iter().chain(arguments));
+        let mount = MountProcess::spawn(self.executable, self.directory, &options, &mount_point, &log_path)?;
         self.state.mounts.insert(name, mount.get_process().clone());
         self.state.save(self.directory)?;
         Ok(mount)

@@ -44,6 +44,9 @@ pub struct Settings {
     /// Per site, as is `mount_count`.
     pub node_count: u16,
     pub mount_count: u16,
+    /// Further arguments of `pandofs mount`.
+    #[serde(default)]
+    pub mount_arguments: Vec<String>,
     #[serde(default)]
     pub rack_count: Option<u16>,
     pub data_shard_count: u16,
@@ -58,6 +61,7 @@ pub struct SettingsRequest {
     pub site_count: Option<u16>,
     pub node_count: Option<u16>,
     pub mount_count: Option<u16>,
+    pub mount_arguments: Option<Vec<String>>,
     pub rack_count: Option<u16>,
     pub data_shard_count: Option<u16>,
     pub event_loop_count: Option<u8>,
@@ -84,6 +88,7 @@ impl Default for Settings {
             added_site_names: Vec::new(),
             node_count: 3,
             mount_count: 1,
+            mount_arguments: Vec::new(),
             rack_count: None,
             data_shard_count: DEFAULT_DATA_SHARD_COUNT,
             event_loop_count: Layout::get_default_loop_count(),
@@ -149,6 +154,7 @@ impl SettingsRequest {
             added_site_names: base.added_site_names.clone(),
             node_count: self.node_count.unwrap_or(base.node_count),
             mount_count: self.mount_count.unwrap_or(base.mount_count),
+            mount_arguments: self.mount_arguments.clone().unwrap_or_else(|| base.mount_arguments.clone()),
             rack_count: self.rack_count.or(base.rack_count),
             data_shard_count: self.data_shard_count.unwrap_or(base.data_shard_count),
             event_loop_count: self.event_loop_count.unwrap_or(base.event_loop_count),
@@ -171,8 +177,8 @@ impl SettingsRequest {
         check_unchanged("--shards", settings.data_shard_count, stored.data_shard_count)?;
         check_unchanged("--loops", settings.event_loop_count.into(), stored.event_loop_count.into())?;
         if is_running && settings != *stored {
-            let message = "the cluster is running with other values of --mounts, --racks, --wan, --loss or --wan-mbit; \
-                           run `pandofs dev down` before changing them";
+            let message = "the cluster is running with other values of --mounts, --mount-options, --racks, --wan, --loss \
+                           or --wan-mbit; run `pandofs dev down` before changing them";
             return Err(UsageError(message.into()));
         }
         Ok(settings)

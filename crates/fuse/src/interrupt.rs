@@ -10,6 +10,7 @@ use std::time::Duration;
 
 use fuser::RequestId;
 use futures_util::future::{Either, select};
+use pandofs_client::{Client, DEFAULT_CALL_TIMEOUT};
 use pandofs_runtime::{HashMap, SharedRuntime};
 use tokio::sync::oneshot;
 
@@ -17,6 +18,11 @@ use tokio::sync::oneshot;
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
 /// The kernel adds `SIGKILL` to the pending signals of a thread for any signal that is fatal to it.
 const TERMINATION_SIGNALS: [i32; 5] = [libc::SIGHUP, libc::SIGINT, libc::SIGQUIT, libc::SIGKILL, libc::SIGTERM];
+
+/// `PF_SIGNALED`, in the ninth field of `/proc/PID/stat`.
+const KILLED_FLAG: u64 = 0x400;
+/// A site that has not answered for this long is not merely electing a leader.
+const FAILOVER_TIME: Duration = Duration::from_secs(2);
 
 /// The signals that end a request.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -60,6 +66,28 @@ pub(crate) async fn wait_for_termination_signal(runtime: &SharedRuntime, thread_
         if has_termination_signal(&String::from_utf8_lossy(&status), filter) {
             return;
         }
+    }
+}
+
+/// Completes when a killed process should stop waiting for its site. With the default timeout it never does, because the
+/// call itself fails soon enough.
+pub(crate) async fn wait_for_long_outage(client: &Client) {
+    if client.get_call_timeout() <= DEFAULT_CALL_TIMEOUT {
+        return std::future::pending().await;
+    }
+    client.get_runtime().sleep(FAILOVER_TIME).await;
+}
+
+/// Completes if the thread is exiting because of a signal.
+pub(crate) async fn wait_for_killed_exit(runtime: &SharedRuntime, thread_id: u32) {
+    loop {
+        let status = std::fs::read(format!("/proc/{thread_id}/stat")).unwrap_or_default();
+        let status = String::from_utf8_lossy(&status);
+        let flags = status.rsplit_once(')').and_then(|(_, fields)| fields.split_whitespace().nth(6)?.parse().ok());
+        if flags.is_some_and(|flags: u64| flags & KILLED_FLAG != 0) {
+            return;
+        }
+        runtime.sleep(FAILOVER_TIME).await;
     }
 }
 

@@ -10,6 +10,8 @@ use clap::error::{Error, ErrorKind};
 const PROGRAM_NAME: &str = "mount.fuse.pandofs";
 const DEFAULT_CLUSTER_OPTION: &str = "--cluster=/etc/pandofs";
 const ROOT_LOG_OPTION: &str = "--log-file=/var/log/pandofs-mount.log";
+/// A shorter timeout would fail calls during an election.
+const MIN_TIMEOUT_SECONDS: u64 = 3;
 /// Refused even with `-s`, because a purge by access time would then delete files that are in use.
 const ACCESS_TIME_OPTIONS: &[&str] = &["atime", "diratime", "relatime", "strictatime"];
 /// Defaults, options that mount(8) interprets itself, and those that hold for every mount.
@@ -43,7 +45,7 @@ struct HelperArguments {
     source: String,
     #[arg(value_name = "MOUNTPOINT")]
     mount_point: OsString,
-    /// cluster=DIR [default: /etc/pandofs], log_file=FILE, squash_root, no_cache, inode32, ro or noexec
+    /// cluster=DIR [default: /etc/pandofs], log_file=FILE, hard, timeout=SECONDS, squash_root, no_cache, inode32, ro or noexec
     #[arg(short, value_delimiter = ',')]
     options: Vec<String>,
     /// Ignore unknown options
@@ -71,25 +73,39 @@ pub fn translate_arguments(arguments: Vec<OsString>) -> Result<Vec<OsString>, Er
     let mut options = vec![format!("--site={site}"), DEFAULT_CLUSTER_OPTION.into()];
     options.extend(nix::unistd::geteuid().is_root().then(|| ROOT_LOG_OPTION.into()));
     for option in &helper.options {
-        options.push(match option.split_once('=').unwrap_or((option, "")) {
-            ("cluster", path) => format!("--cluster={path}"),
-            ("log_file", path) => format!("--log-file={path}"),
-            ("squash_root", "") => "--squash-root".into(),
-            ("no_cache", "") => "--no-cache".into(),
-            ("inode32", "") => "--inode32".into(),
-            ("ro", "") => "--read-only".into(),
-            ("noexec", "") => "--no-exec".into(),
-            (name, _) if ACCESS_TIME_OPTIONS.contains(&name) => {
-                let cause = "PandoFS keeps no atime, so reading a file never changes its access time";
-                return Err(refuse(format!("the option {option:?} is not supported: {cause}; use noatime")));
-            }
-            (name, _) if IGNORED_OPTIONS.contains(&name) || name.starts_with("x-") || helper.is_sloppy => continue,
-            _ => {
-                let expected = "cluster=DIR, log_file=FILE, squash_root, no_cache, inode32, ro or noexec";
-                return Err(refuse(format!("the option {option:?} is not supported; expected {expected}")));
-            }
-        });
+        options.extend(translate_option(option, helper.is_sloppy).map_err(refuse)?);
     }
     let words = ["pandofs".into(), "mount".into()].into_iter().chain(options).chain(["--".into()]);
     Ok(words.map(OsString::from).chain([helper.mount_point]).collect())
+}
+
+/// Returns the argument of `pandofs mount` for an fstab option, or `None` if it needs none.
+pub fn translate_option(option: &str, is_sloppy: bool) -> Result<Option<String>, String> {
+    Ok(Some(match option.split_once('=').unwrap_or((option, "")) {
+        ("cluster", path) => format!("--cluster={path}"),
+        ("log_file", path) => format!("--log-file={path}"),
+        ("hard", "") => "--hard".into(),
+        ("timeout", seconds) => format!("--timeout={}", parse_timeout_seconds(seconds)?),
+        ("squash_root", "") => "--squash-root".into(),
+        ("no_cache", "") => "--no-cache".into(),
+        ("inode32", "") => "--inode32".into(),
+        ("ro", "") => "--read-only".into(),
+        ("noexec", "") => "--no-exec".into(),
+        (name, _) if ACCESS_TIME_OPTIONS.contains(&name) => {
+            let cause = "PandoFS keeps no atime, so reading a file never changes its access time";
+            return Err(format!("the option {option:?} is not supported: {cause}; use noatime"));
+        }
+        (name, _) if IGNORED_OPTIONS.contains(&name) || name.starts_with("x-") || is_sloppy => return Ok(None),
+        _ => {
+            let expected =
+                "cluster=DIR, log_file=FILE, hard, timeout=SECONDS, squash_root, no_cache, inode32, ro or noexec";
+            return Err(format!("the option {option:?} is not supported; expected {expected}"));
+        }
+    }))
+}
+
+pub fn parse_timeout_seconds(text: &str) -> Result<u64, String> {
+    text.parse().ok().filter(|seconds| *seconds >= MIN_TIMEOUT_SECONDS).ok_or_else(|| {
+        format!("the timeout is {text:?}; expected a whole number of seconds, at least {MIN_TIMEOUT_SECONDS}")
+    })
 }

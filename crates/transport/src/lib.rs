@@ -18,7 +18,7 @@ pub use network::{
     CallError, Caller, Handler, MAX_MESSAGE_BYTES, Network, Plane, Request, Responder, Role, Service, SharedNetwork,
 };
 pub use node_set::NodeSet;
-pub use outage::{OutageDetector, Target};
+pub use outage::{DEFAULT_CALL_TIMEOUT, HARD_CALL_TIMEOUT, OutageDetector, Target};
 pub use pandofs_types::{NodeId, ShardId, SiteId};
 pub use request_limit::{MAX_CLIENT_REQUEST_COUNT, RequestLimit};
 pub use router::{

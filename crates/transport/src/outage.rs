@@ -9,7 +9,7 @@
 //! with the queues, when no call has been refused for [`QUIET_TIME`].
 //!
 //! An overloaded target answers late, and one without a quorum not at all. So only a target that has been *silent* for
-//! [`SILENCE_TIMEOUT`] starts a period, or has its calls ended by one.
+//! five sixths of the call timeout starts a period, or has its calls ended by one.
 
 use std::cell::{Cell, RefCell};
 use std::pin::pin;
@@ -27,7 +27,9 @@ const QUIET_TIME: Duration = Duration::from_millis(200);
 /// A client that repeats its calls without a pause would otherwise never wait for a slow target again.
 const MAX_PERIOD_LENGTH: Duration = Duration::from_secs(3);
 /// With the waits of a period, this stays below the 15 s within which a write without a quorum is refused.
-const SILENCE_TIMEOUT: Duration = Duration::from_secs(10);
+pub const DEFAULT_CALL_TIMEOUT: Duration = Duration::from_secs(12);
+/// Stands for no timeout. Deadlines can be computed from it without overflow.
+pub const HARD_CALL_TIMEOUT: Duration = Duration::from_secs(365 * 24 * 3600);
 /// The silent targets are forgotten when so many are recorded.
 const MAX_TARGET_COUNT: usize = 1 << 14;
 
@@ -59,6 +61,7 @@ pub struct OutageDetector {
     period: RefCell<Option<Rc<Period>>>,
     last_answers: RefCell<HashMap<Target, Duration>>,
     call_refused: Notify,
+    call_timeout: Cell<Duration>,
 }
 
 impl OutageDetector {
@@ -68,7 +71,21 @@ impl OutageDetector {
             period: RefCell::default(),
             last_answers: RefCell::default(),
             call_refused: Notify::new(),
+            call_timeout: Cell::new(DEFAULT_CALL_TIMEOUT),
         })
+    }
+
+    /// How long each call of the client waits for a quorum.
+    pub fn get_call_timeout(&self) -> Duration {
+        self.call_timeout.get()
+    }
+
+    pub fn set_call_timeout(&self, timeout: Duration) {
+        self.call_timeout.set(timeout.min(HARD_CALL_TIMEOUT));
+    }
+
+    fn get_silence_timeout(&self) -> Duration {
+        self.get_call_timeout() * 5 / 6
     }
 
     /// Runs `call`, which yields `None` if `target` has no quorum. Also returns `None` if a refusal period ends the call,
@@ -174,12 +191,12 @@ impl OutageDetector {
     fn record_answer(&self, target: Target) {
         let (now, mut last_answers) = (self.runtime.get_monotonic_time(), self.last_answers.borrow_mut());
         if last_answers.insert(target, now).is_none() && last_answers.len().is_multiple_of(MAX_TARGET_COUNT) {
-            last_answers.retain(|_, time| now < *time + SILENCE_TIMEOUT);
+            last_answers.retain(|_, time| now < *time + self.get_silence_timeout());
         }
     }
 
     fn get_time_until_silent(&self, target: Target) -> Duration {
-        let silence_start = self.last_answers.borrow().get(&target).map(|&time| time + SILENCE_TIMEOUT);
+        let silence_start = self.last_answers.borrow().get(&target).map(|&time| time + self.get_silence_timeout());
         silence_start.unwrap_or_default().saturating_sub(self.runtime.get_monotonic_time())
     }
 

@@ -10,7 +10,6 @@ use pandofs_runtime::probe;
 use super::buffer::{Activity, ActivityGuard, Buffer, SharedTask};
 use super::state::{AccessEvent, Level};
 use crate::error::expect_reply;
-use crate::rpc::connection::CALL_TIMEOUT;
 use crate::{AccessMask, Client, Error};
 
 /// The user of a call on an open file, and the access of their handle.
@@ -90,7 +89,8 @@ impl Buffer {
             state.check_not_fenced().is_err()
                 || !state.is_suspended() && (level == Level::None || !state.access.is_returning())
         });
-        let result = client.wait_cancellably(client.get_runtime().run_with_timeout(CALL_TIMEOUT, wait)).await?;
+        let result =
+            client.wait_cancellably(client.get_runtime().run_with_timeout(client.get_call_timeout(), wait)).await?;
         result.map_err(|_| Error::Unavailable { shard: client.get_home_shard(self.get_inode()) })?;
         self.check_not_fenced()
     }

@@ -20,7 +20,7 @@ use crate::error::expect_reply;
 use crate::rpc::connection::PendingCall;
 use crate::{AccessMask, Client, Error, FileLock, Inode, NamespaceError};
 
-/// A change continues through an outage of this length.
+/// A change continues through an outage of this length, or of the call timeout.
 const CHANGE_TIMEOUT: Duration = Duration::from_secs(600);
 /// A delegation costs two log writes, which this many calls amortize if it is recalled at once.
 const MIN_UNCONTENDED_CALL_COUNT: u64 = 16;
@@ -80,7 +80,7 @@ impl Buffer {
     /// Repeats `send` until it has an outcome. If it gets none, the locks are left to expire: unlike a release, the eviction of
     /// their holder also stops an attempt that is still on its way.
     async fn repeat_through_outage<T>(&self, mut send: impl AsyncFnMut() -> Result<T, Error>) -> Result<T, Error> {
-        let deadline = self.get_time() + CHANGE_TIMEOUT;
+        let deadline = self.get_time() + CHANGE_TIMEOUT.max(self.client.get_call_timeout());
         loop {
             match send().await {
                 Err(error) if error.is_outage() && self.get_time() >= deadline => {

@@ -18,7 +18,6 @@ use super::lock_table::LockGroup;
 use super::state::{HandleId, Mover};
 use super::{File, Level};
 use crate::error::expect_reply;
-use crate::rpc::connection::CALL_TIMEOUT;
 use crate::{Error, FileLock, Inode, LockOwner, LockRange, NamespaceError};
 
 /// Removes a [`LockWait`] from the leader's queue when it is dropped.
@@ -50,7 +49,7 @@ impl File {
             let is_local = self
                 .client
                 .get_runtime()
-                .run_with_timeout(CALL_TIMEOUT, wait)
+                .run_with_timeout(self.client.get_call_timeout(), wait)
                 .await
                 .map_err(|_| self.create_timeout_error())??;
             let conflict = group.get_held_locks().find_conflict(&lock);
@@ -163,7 +162,7 @@ impl File {
                 let _ = restore_locks.await;
             }
         });
-        let reply = self.client.get_runtime().run_with_timeout(CALL_TIMEOUT, receiver).await;
+        let reply = self.client.get_runtime().run_with_timeout(self.client.get_call_timeout(), receiver).await;
         let Ok(Ok((result, acknowledgement))) = reply else { return Err(self.create_timeout_error()) };
         if result == Ok(true) {
             self.buffer.get_locks().assign_to_handle(self.id, lock);
@@ -230,8 +229,9 @@ impl File {
                 .await;
             let _ = sender.send(saved.and(released.map(drop)));
         });
+        let timeout = self.client.get_call_timeout();
         self.client.run_detached(async move {
-            let reply = runtime.run_with_timeout(CALL_TIMEOUT, receiver).await;
+            let reply = runtime.run_with_timeout(timeout, receiver).await;
             reply.ok().and_then(Result::ok).unwrap_or(Err(Error::OutcomeUnknown { shard }))
         })
     }

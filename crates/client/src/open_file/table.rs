@@ -15,6 +15,7 @@ use super::ClientTimeouts;
 use super::buffer::Buffer;
 use super::session::Session;
 use super::shared_file::EditCounter;
+use crate::DEFAULT_CALL_TIMEOUT;
 use crate::file_clock::FileClock;
 use crate::{Client, Inode, LeaseKey, ThreadId, get_inode_key};
 
@@ -175,7 +176,9 @@ impl Client {
     }
 
     pub(super) fn get_timeouts(&self) -> ClientTimeouts {
-        self.shared.open_files.timeouts.get()
+        let (timeouts, call_timeout) = (self.shared.open_files.timeouts.get(), self.get_call_timeout());
+        // An outage also stops the queues.
+        ClientTimeouts { queue: timeouts.queue + call_timeout.saturating_sub(DEFAULT_CALL_TIMEOUT), ..timeouts }
     }
 
     /// Runs `task` to its end, even if the returned future is dropped. A program waits for it before it exits.

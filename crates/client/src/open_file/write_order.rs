@@ -15,7 +15,6 @@ use pandofs_protocol::limits::MAX_GROUP_COMMIT_COUNT;
 
 use super::buffer::{Activity, ActivityGuard, Buffer};
 use super::state::Level;
-use crate::rpc::connection::CALL_TIMEOUT;
 use crate::{Client, Error, ThreadId};
 
 /// The maximum delay before a refused commit is repeated grows by this much with each attempt.
@@ -209,7 +208,7 @@ impl Client {
                 buffer.wait_for_first_write(Some(self.thread)).await;
             } else if barrier.collects_stores && !is_saved && pauses.is_none() {
                 pauses = Some(self.collect_all_stores().await);
-            } else if attempt_count > 0 && now >= *retry_deadline.get_or_insert(now + CALL_TIMEOUT) {
+            } else if attempt_count > 0 && now >= *retry_deadline.get_or_insert(now + self.get_call_timeout()) {
                 return Err(Error::Contended);
             } else if self.start_planned_transaction(barrier, members, (!is_saved).then_some(last_number)) {
                 (pauses, attempt_count) = (None, attempt_count + 1);

@@ -7,8 +7,6 @@ use std::time::Duration;
 use pandofs_runtime::SharedRuntime;
 use tokio::sync::{Semaphore, SemaphorePermit};
 
-use crate::rpc::connection::CALL_TIMEOUT;
-
 pub(crate) struct CallPermits {
     semaphore: Semaphore,
     last_response_time: Cell<Duration>,
@@ -24,10 +22,14 @@ impl CallPermits {
     }
 
     /// Also returns the time from which the timeout of the call counts. `None` if that has elapsed.
-    pub async fn acquire_permit(&self, runtime: &SharedRuntime) -> Option<(SemaphorePermit<'_>, Duration)> {
+    pub async fn acquire_permit(
+        &self,
+        runtime: &SharedRuntime,
+        call_timeout: Duration,
+    ) -> Option<(SemaphorePermit<'_>, Duration)> {
         let (mut start_time, mut acquisition) = (runtime.get_monotonic_time(), pin!(self.semaphore.acquire()));
         loop {
-            let timeout = (start_time + CALL_TIMEOUT).saturating_sub(runtime.get_monotonic_time());
+            let timeout = (start_time + call_timeout).saturating_sub(runtime.get_monotonic_time());
             if timeout.is_zero() {
                 return None;
             }

@@ -8,10 +8,10 @@ use std::rc::Rc;
 
 use futures_util::future::join_all;
 use pandofs_protocol::{Call, Request, Response};
-use pandofs_transport::{Service, ShardRouter, SiteId};
+use pandofs_transport::{DEFAULT_CALL_TIMEOUT, Service, ShardRouter, SiteId};
 
 use crate::Credentials;
-use crate::rpc::connection::{ATTEMPT_TIMEOUT, CALL_TIMEOUT};
+use crate::rpc::connection::ATTEMPT_TIMEOUT;
 
 #[derive(Default)]
 pub(crate) struct ClockRecovery {
@@ -48,7 +48,8 @@ async fn fetch_leader_timestamp(router: &ShardRouter, site: SiteId, credentials:
     let reader = ShardRouter::new(router.runtime.clone(), router.network.clone(), router.layout.clone());
     let read_shard = async |shard| {
         let request = Request::new(credentials.clone(), None, Call::GetStatistics { shard });
-        let reply = reader.call_with_retries(site, shard, Service::Namespace, &request, ATTEMPT_TIMEOUT, CALL_TIMEOUT);
+        let reply =
+            reader.call_with_retries(site, shard, Service::Namespace, &request, ATTEMPT_TIMEOUT, DEFAULT_CALL_TIMEOUT);
         matches!(reply.await, Ok(Response::Reply(_)))
     };
     let replies = join_all(router.layout.list_shards().map(read_shard)).await;

@@ -13,7 +13,9 @@ use pandofs_protocol::{
     Call, HandleTicket, HolderId, Redirect, Reply, Request, Response, ShardMap, is_directory_inode,
 };
 use pandofs_runtime::{SharedRuntime, probe};
-use pandofs_transport::{OutageDetector, REPLICA_COUNT, RouteError, Service, ShardId, ShardRouter, SiteId, Target};
+use pandofs_transport::{
+    DEFAULT_CALL_TIMEOUT, OutageDetector, REPLICA_COUNT, RouteError, Service, ShardId, ShardRouter, SiteId, Target,
+};
 
 use crate::cache::{Cache, Mutation};
 use crate::file_clock::FileClock;
@@ -26,9 +28,11 @@ use crate::rpc::slots::{Slot, SlotPool};
 use crate::rpc::tokens::TokenTable;
 use crate::{AccessMask, Attributes, Credentials, Error, Inode, NameHash, NamespaceError};
 
-pub(crate) const CALL_TIMEOUT: Duration = Duration::from_secs(12);
 /// After this time without a reply, the leader is assumed to be paused or cut off, and another replica is asked.
 pub(crate) const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(1);
+const MAX_ATTEMPT_TIMEOUT: Duration = Duration::from_secs(6);
+/// The retry delay of a call that has outlasted the default timeout.
+const OUTAGE_RETRY_DELAY: Duration = Duration::from_millis(500);
 pub(crate) const MAX_RETRY_DELAY: Duration = Duration::from_millis(40);
 /// A rename can be redirected for each of its two parents, lack their tokens, and then go to the topology shard.
 const MAX_REDIRECT_COUNT: usize = 10;
@@ -70,7 +74,7 @@ impl PendingCall {
         self.request.handle_ticket = ticket;
     }
 
-    fn create_timeout_error(&self, shard: ShardId) -> Error {
+    pub fn create_timeout_error(&self, shard: ShardId) -> Error {
         match self.may_have_executed {
             true => Error::OutcomeUnknown { shard },
             false => Error::Unavailable { shard },
@@ -127,6 +131,10 @@ impl Connection {
 
     pub fn get_runtime(&self) -> &SharedRuntime {
         &self.router.runtime
+    }
+
+    pub fn get_call_timeout(&self) -> Duration {
+        self.outage_detector.get_call_timeout()
     }
 
     pub fn record_split(&self, directory: Inode) {
@@ -217,7 +225,8 @@ impl Connection {
 
     /// Repeats `call` until the client that has mapped its file has saved its stores, or has been evicted.
     async fn wait_for_holder(&self, call: &mut PendingCall) -> Result<Reply, Error> {
-        let deadline = self.get_runtime().get_monotonic_time() + ClientTimeouts::default().queue;
+        let deadline =
+            self.get_runtime().get_monotonic_time() + ClientTimeouts::default().queue.max(self.get_call_timeout());
         loop {
             // The leader has waited before this answer.
             match self.send_through_cache(call).await {
@@ -259,7 +268,8 @@ impl Connection {
         call.request.holder = Some(self.holder.get());
         call.request.min_file_time = Some(self.file_clock.get_highest_time());
         tracing::trace!(call = ?call.request.call, "sending a call");
-        let Some((_permit, start)) = self.permits.acquire_permit(self.get_runtime()).await else {
+        let Some((_permit, start)) = self.permits.acquire_permit(self.get_runtime(), self.get_call_timeout()).await
+        else {
             return Err(call.create_timeout_error(shard));
         };
         for _ in 0..MAX_REDIRECT_COUNT {
@@ -275,7 +285,7 @@ impl Connection {
                 call.request.cache = read.map(|(_, read)| read.get_request());
             }
             let target = Target::Shard { shard, kind: classify_call(&call.request.call) };
-            let attempts = async { self.send_to_shard(call, shard, start + CALL_TIMEOUT).await.transpose() };
+            let attempts = async { self.send_to_shard(call, shard, start + self.get_call_timeout()).await.transpose() };
             match self.outage_detector.run_call(target, attempts, || self.wait_for_leader(shard)).await.transpose()? {
                 Some(Response::Leased(result, values)) => {
                     match read {
@@ -319,7 +329,8 @@ impl Connection {
     fn wait_for_leader(&self, shard: ShardId) -> impl Future<Output = ()> + use<> {
         let (router, site) = (self.router.clone(), self.site);
         async move {
-            let reply = router.call_with_retries(site, shard, Service::Leadership, &(), ATTEMPT_TIMEOUT, CALL_TIMEOUT);
+            let reply =
+                router.call_with_retries(site, shard, Service::Leadership, &(), ATTEMPT_TIMEOUT, DEFAULT_CALL_TIMEOUT);
             let _: Result<(), RouteError> = reply.await;
         }
     }
@@ -330,7 +341,7 @@ impl Connection {
         wall_time.max(self.router.clock.get_highest_timestamp())
     }
 
-    fn select_shard(&self, call: &PendingCall) -> ShardId {
+    pub fn select_shard(&self, call: &PendingCall) -> ShardId {
         if call.needs_topology {
             return ShardId::TOPOLOGY;
         }
@@ -377,7 +388,10 @@ impl Connection {
             }
             // The timeout grows with the elapsed time, so that a leader that is merely slow gets to reply.
             // The last attempt gets enough time for a refusal, which would otherwise count as an unknown outcome.
-            let timeout = ATTEMPT_TIMEOUT.max((now - start) / 2).min(deadline - now).max(ATTEMPT_TIMEOUT / 2);
+            let timeout = ((now - start) / 2)
+                .clamp(ATTEMPT_TIMEOUT, MAX_ATTEMPT_TIMEOUT)
+                .min(deadline - now)
+                .max(ATTEMPT_TIMEOUT / 2);
             // This future can be dropped while the attempt is in flight.
             let earlier_may_have_executed = call.may_have_executed;
             call.may_have_executed |= call.slot.is_some();
@@ -405,7 +419,8 @@ impl Connection {
             }
             attempt_count += 1;
             if attempt_count % REPLICA_COUNT == 0 {
-                runtime.sleep_with_jitter(MAX_RETRY_DELAY).await;
+                let is_long_outage = now >= start + DEFAULT_CALL_TIMEOUT;
+                runtime.sleep_with_jitter(if is_long_outage { OUTAGE_RETRY_DELAY } else { MAX_RETRY_DELAY }).await;
             }
         }
     }

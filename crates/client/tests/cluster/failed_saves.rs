@@ -3,9 +3,12 @@
 use std::time::Duration;
 
 use pandofs_client::{Error, Inode, OpenOptions, ThreadId};
+use pandofs_server::NodeOptions;
 use pandofs_transport::NodeId;
 
-use crate::fixture::{AUSTIN, Fixture, generate_content, open_path, read_whole_file, rename_path, run_test};
+use crate::fixture::{
+    AUSTIN, Fixture, generate_content, open_path, read_whole_file, rename_path, run_test, run_test_with_options,
+};
 
 /// The time in which a client learns that an outage has ended.
 const RECONNECTION_TIME: Duration = Duration::from_secs(2);
@@ -85,7 +88,9 @@ fn the_error_of_another_thread_exempts_no_file_from_write_order() {
 
 #[test]
 fn a_file_can_be_opened_again_after_its_commit_has_expired() {
-    run_test(4, async |fixture| {
+    let mut options = NodeOptions::default();
+    options.store.session_retention = Duration::from_secs(15 * 60);
+    run_test_with_options(4, options, async |fixture| {
         let (cluster, (process, client)) = (&fixture.cluster, fixture.create_pausable_client());
         let file = client.create_and_open(Inode::ROOT, b"log", 0o644, OpenOptions::WRITE).await.unwrap();
         let nodes = [0, 1, 2].map(|index| cluster.get_process(NodeId { site: AUSTIN, index }));

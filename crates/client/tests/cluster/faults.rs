@@ -4,12 +4,12 @@ use std::cell::Cell;
 use std::time::Duration;
 
 use futures_util::future::{join, join_all};
-use pandofs_client::{Error, Inode, OpenOptions};
+use pandofs_client::{Error, HARD_CALL_TIMEOUT, Inode, OpenOptions};
 use pandofs_runtime_sim::Simulation;
 use pandofs_server::{NodeOptions, SimulatedCluster};
 use pandofs_transport::{Layout, NodeId, ShardId};
 
-use crate::fixture::{AUSTIN, Fixture, list_names, open_path, run_test};
+use crate::fixture::{AUSTIN, Fixture, list_names, open_path, run_test, run_test_with_sites};
 
 /// P1: a write without a quorum is refused within this time.
 const REFUSAL_TIMEOUT: Duration = Duration::from_secs(15);
@@ -83,6 +83,38 @@ fn a_write_without_a_quorum_is_refused_and_has_no_effect() {
         [0, 1].into_iter().for_each(|index| cluster.restart_node(get_node(index)));
         cluster.wait_for_leaders().await;
         assert!(list_names(&client, Inode::ROOT).await.is_empty());
+    });
+}
+
+#[test]
+fn a_hard_call_takes_effect_once_after_a_long_outage() {
+    run_test_with_sites(2, &["austin"], NodeOptions::default(), async |fixture| {
+        let [(appender_process, appender), (creator_process, creator)] =
+            [(); 2].map(|()| fixture.create_pausable_client());
+        let file = appender.create_and_open(Inode::ROOT, b"log", 0o644, OpenOptions::WRITE).await.unwrap();
+        file.append(b"1").await.unwrap();
+        creator.create_directory(Inode::ROOT, b"first", 0o755).await.unwrap();
+        [&appender, &creator].into_iter().for_each(|client| client.set_call_timeout(HARD_CALL_TIMEOUT));
+        let nodes = [0, 1, 2].map(|index| fixture.cluster.get_process(get_node(index)));
+        nodes.iter().for_each(|node| node.pause());
+        // The nodes execute both calls after their attempts have timed out, and 50 minutes before the next ones.
+        let cause_outage = async {
+            fixture.sleep(Duration::from_secs(20)).await;
+            [&appender_process, &creator_process].into_iter().for_each(|process| process.pause());
+            for (running_seconds, paused_seconds) in [(10, 3000), (30, 0)] {
+                nodes.iter().for_each(|node| node.resume());
+                fixture.sleep(Duration::from_secs(running_seconds)).await;
+                assert!(list_names(&fixture.create_client(AUSTIN), Inode::ROOT).await.len() == 3);
+                nodes.iter().for_each(|node| node.pause());
+                fixture.sleep(Duration::from_secs(paused_seconds)).await;
+            }
+            nodes.iter().for_each(|node| node.resume());
+            [&appender_process, &creator_process].into_iter().for_each(|process| process.resume());
+        };
+        let calls = join(file.sync(), creator.create_directory(Inode::ROOT, b"second", 0o755));
+        let ((saved, created), ()) = join(calls, cause_outage).await;
+        assert_eq!((saved, created.map(drop)), (Ok(()), Ok(())));
+        assert_eq!(creator.read_file(b"log").await.unwrap(), "1");
     });
 }
 

@@ -6,7 +6,8 @@ use std::path::PathBuf;
 use anyhow::Result;
 use clap::{Args, Subcommand, ValueEnum, value_parser};
 use pandofs_dev::{
-    ClusterSummary, DevCluster, NodeAction, SITE_NAMES, SettingsRequest, SiteSummary, run_emulator, start_cluster,
+    ClusterSummary, DevCluster, NodeAction, SITE_NAMES, SettingsRequest, SiteSummary, UsageError, run_emulator,
+    start_cluster,
 };
 use pandofs_transport::REPLICA_COUNT;
 
@@ -125,6 +126,9 @@ pub struct UpCommand {
     /// Mounts per site [default: 1]
     #[arg(long, value_name = "N", value_parser = value_parser!(u16).range(0..=100))]
     mounts: Option<u16>,
+    /// Options for each mount, as in fstab, such as hard or timeout=600; `defaults` clears them
+    #[arg(long, value_name = "LIST", value_delimiter = ',')]
+    mount_options: Option<Vec<String>>,
     /// The delay between sites [default: default]
     #[arg(long)]
     wan: Option<WanDelay>,
@@ -204,6 +208,7 @@ impl UpCommand {
             node_count: self.nodes,
             rack_count: self.racks,
             mount_count: self.mounts,
+            mount_arguments: self.mount_options.as_deref().map(translate_mount_options).transpose()?,
             data_shard_count: self.shards,
             event_loop_count: self.loops,
             has_delay: self.wan.map(|delay| delay == WanDelay::Default),
@@ -213,6 +218,16 @@ impl UpCommand {
         };
         print_summary(start_cluster(&self.directory, &current_exe()?, &request)?)
     }
+}
+
+fn translate_mount_options(options: &[String]) -> Result<Vec<String>, UsageError> {
+    let translate = |option: &str| match option.split_once('=') {
+        Some((name @ ("cluster" | "log_file"), _)) => Err(format!("a local cluster sets the option {name} itself")),
+        _ => crate::mount_helper::translate_option(option, false),
+    };
+    let options = options.iter().map(|option| option.trim()).filter(|option| !option.is_empty());
+    let arguments: Result<_, _> = options.filter_map(|option| translate(option).transpose()).collect();
+    arguments.map_err(|cause| UsageError(format!("--mount-options: {cause}")))
 }
 
 fn print_summary(summary: ClusterSummary) -> Result<()> {

@@ -9,7 +9,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, bail};
 use clap::Args;
 use nix::unistd::{Pid, setpgid};
-use pandofs_client::{Client, Credentials, Inode};
+use pandofs_client::{Client, Credentials, HARD_CALL_TIMEOUT, Inode};
 use pandofs_cluster_config::ClusterDirectory;
 use pandofs_dev::{MountProcess, UsageError, remove_stale_mount};
 use pandofs_fuse::{MountFlags, serve_mount};
@@ -17,6 +17,7 @@ use pandofs_runtime_host::{Identity, follow_revocations, run_with_router};
 use pandofs_transport::{Role, SiteId};
 
 use crate::arguments::ClusterArgument;
+use crate::mount_helper::parse_timeout_seconds;
 
 /// Exceeds the time after which the client gives up on a site.
 const STARTUP_TIMEOUT: Duration = Duration::from_secs(60);
@@ -70,6 +71,12 @@ pub struct MountCommand {
     /// have the same inode number
     #[arg(long)]
     inode32: bool,
+    /// Let calls wait until the site answers again, however long that takes. A fatal signal ends the wait
+    #[arg(long, overrides_with = "timeout")]
+    hard: bool,
+    /// How long a call waits for the site before it fails [default: 12]
+    #[arg(long, value_name = "SECONDS", overrides_with = "hard", value_parser = parse_timeout_seconds)]
+    timeout: Option<u64>,
     /// An existing directory
     #[arg(value_name = "MOUNTPOINT")]
     mount_point: PathBuf,
@@ -121,6 +128,9 @@ impl MountCommand {
             follow_revocations(router.runtime.clone(), router.network.clone(), cluster, identity);
             let client = Client::new(router, site, Credentials::ROOT);
             client.get_attributes(Inode::ROOT).await.with_context(|| format!("cannot reach the site {}", self.site))?;
+            if let Some(timeout) = self.timeout.map(Duration::from_secs).or(self.hard.then_some(HARD_CALL_TIMEOUT)) {
+                client.set_call_timeout(timeout);
+            }
             tracing::info!(site = self.site, ?mount_point, is_root_trusted, "mounting");
             let detach = || if self.detach { Ok(setpgid(Pid::this(), Pid::this())?) } else { Ok(()) };
             serve_mount(client, mount_point, flags, detach)
@@ -137,9 +147,11 @@ impl MountCommand {
             ("--no-exec", self.no_exec),
             ("--no-cache", self.no_cache),
             ("--inode32", self.inode32),
+            ("--hard", self.hard),
         ];
         let flags = flags.into_iter().filter_map(|(flag, is_set)| is_set.then_some(flag));
-        let options = Vec::from_iter(["--site", &self.site].into_iter().chain(flags));
+        let timeout = self.timeout.map(|seconds| format!("--timeout={seconds}"));
+        let options = Vec::from_iter(["--site", &self.site].into_iter().chain(flags).chain(timeout.as_deref()));
         MountProcess::spawn(&current_exe()?, &cluster.get_path().canonicalize()?, &options, mount_point, &log_path)?
             .wait_until_ready(STARTUP_TIMEOUT)
     }

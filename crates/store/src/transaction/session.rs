@@ -9,6 +9,7 @@
 //! ahead of the node's clock is refused too, because its row would not expire.
 
 use std::rc::Rc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use pandofs_runtime::codec::encode;
@@ -24,6 +25,7 @@ use crate::{Interrupt, LockId, LockMode, StoreError, Transaction, Write};
 
 /// In nanoseconds.
 const MAX_START_LEAD: u64 = 3600 * 1_000_000_000;
+const MAX_EXPIRY_INTERVAL: Duration = Duration::from_secs(3600);
 const EXPIRY_PAGE: ScanLimit = ScanLimit { row_count: 256, byte_count: 256 << 10 };
 
 #[derive(Serialize, Deserialize)]
@@ -65,7 +67,7 @@ impl TransactionManager {
     pub(crate) async fn expire_sessions(self: Rc<Self>, leader: Rc<Leader>) {
         let retention = self.shards.options.session_retention;
         loop {
-            leader.runtime.sleep(retention / 4).await;
+            leader.runtime.sleep(MAX_EXPIRY_INTERVAL.min(retention / 4)).await;
             let bound = self.shards.router.clock.generate_timestamp().saturating_sub(retention.as_nanos() as u64);
             if propose_expiry(&leader, bound).await.is_err() {
                 return;

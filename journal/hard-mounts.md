@@ -1,0 +1,30 @@
+# Hard mounts
+
+An outage of 6 to 12 s killed jobs, although the site served again a second after it ended. Only the client's timeouts failed the calls.
+
+## Where to wait
+
+| Option | Result |
+|---|---|
+| Repeat a failed request in the FUSE adapter | Not built. A second request has a new request id, so a `mkdir` with an unknown outcome could fail with `EEXIST`. A failed commit can also fence handles. |
+| One call timeout for each client, from which all its waits for a quorum derive | Chosen. It is in the `OutageDetector`, which namespace calls and chunk writes already shared. `hard` is a timeout of a year. |
+
+Chunk writes had their own limits of 3 and 6 s. They are now repeated until the call timeout, which also fixes `short_pause_fails_streaming_write`.
+The first attempt keeps no deadline, because it must wait for slow disks that make progress. A read extends its limit only while its own
+site lacks a quorum of the chunk's nodes, so a partition between sites does not block a hard mount for ever.
+
+## Taking effect once
+
+The nodes kept each reply for 15 minutes. A separate retention for hard clients would need a flag in each request and a second bound in each
+shard. There is only one row for each slot of a client, not for each call, so all rows are now kept for 7 days.
+
+## Killed processes
+
+A killed process waited for the outcome of a call that had been sent, so that no effect follows its exit. On a hard mount that is for ever. So it
+waits 2 s, and the mount then stops repeating the call. A process that is already exiting sends no interrupt from its last `close`, so the
+mount looks for `PF_SIGNALED` in `/proc`.
+
+## Not done
+
+`each_incomplete_file_waits_for_timeout` still fails: each read takes 31 s, as the kernel repeats a failed read-ahead. The chunk servers do not report
+for how long a site has been silent. A client's own memory of failed searches was rejected, because one lost chunk would shorten all other waits.

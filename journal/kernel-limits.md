@@ -59,7 +59,7 @@ The mount keeps the save and the program. That limit now covers only `fstat`, ma
 
 ## A lease outlasts a stopped mount or a stopped clock
 
-Cases: `stopped_mount_keeps_old_attributes` and `suspended_mount_keeps_old_name`.
+Cases: `frozen_mount_keeps_old_attributes` and `suspended_mount_keeps_old_name`.
 
 The kernel takes only relative timeouts, and starts one when the calling thread runs again. In the probe, attributes with a timeout of 0.1 s were
 still used 0.7 s after the reply. A running mount [detects that](bugs/names-and-permissions/k17-late-reply-outlasts-lease.md), and a
@@ -69,9 +69,21 @@ stopped one cannot. A mount whose clocks and packets have stopped cannot tell th
 |---|---|
 | Cache nothing, as with `--no-cache` | Both cases pass. A `stat` of a path with three names took 1.6 to 1.7 ms instead of 6 µs. |
 | Let a writer wait until every mount has confirmed a recall | Not built. One dead mount would block the writers of its site for good. |
-| Let a second process expire the attributes | Not built. It covers `SIGSTOP` of one process, but not of its group, or a frozen container. |
+| Let a second process expire the attributes | **Built.** `stopped_mount_keeps_old_attributes` and `stopped_mount_keeps_old_name` pass, and fail at the first trial without it. If both processes are stopped, the first trial fails again. |
+| Read `CLOCK_BOOTTIME` too | Not built. It would pass `suspended_mount_keeps_old_name` only because its mock leaves that clock running, which a paused virtual machine does not. |
 
-So a fix exists only without a cache, and a host that is often paused can choose that.
+The second process, the *watchdog*, costs a grant two stores to shared memory. These choices were made by reasoning, not by trial:
+
+- It takes the connection with `pidfd_getfd` only while it acts. If it kept it, the connection would outlive a killed mount for a moment, and calls would get
+  `ECONNABORTED` in place of `ENOTCONN`. So it does not cover a killed mount.
+- It acts only if the mount's state is "stopped", so that a loaded host gets no further requests.
+- For a name, it expires the attributes of the directory. The kernel starts a name's timeout whatever was notified before, and `FUSE_NOTIFY_INC_EPOCH` would drop
+  all names, with their bind mounts. The mount raises its barrier before it serves the first request after the stop.
+
+No mount that lets the kernel cache can fix the rest. Take a reply with a timeout above zero, and stop every process of the mount before the reply is applied. The probes `late_reply` and
+`stopped_server` show that the kernel then serves a later call without a request, however old the reply is. The nodes cannot tell that mount from a dead one. So
+either a dead mount blocks writers for good, or the later call gets an old answer. With stopped clocks, the same holds for the mount's own cache.
+A host that is often paused can choose `--no-cache`.
 
 ## `RWF_APPEND` from a process that the mount cannot trace
 

@@ -168,6 +168,21 @@ def probe_per_call_append() -> None:
     trace_steps(Server(b"old"), write_line)
 
 
+def probe_stopped_server() -> None:
+    def read_mode(root: Path) -> Iterator[str]:
+        descriptor = os.open(root / "file", os.O_PATH)
+        yield "setup"
+        start_time = time.monotonic()
+        os.fstat(descriptor)
+        duration = time.monotonic() - start_time
+        os.fstat(descriptor)
+        yield f"two calls of fstat, whose first reply is sent {duration:.1f} s after its timeout of 0.1 s was chosen"
+
+    server = Server()
+    server.attribute_timeout, server.attribute_delay = 0.1, 0.7
+    trace_steps(server, read_mode)
+
+
 def probe_late_reply() -> None:
     *other_processors, busy_processor = sorted(os.sched_getaffinity(0))
 
@@ -201,6 +216,7 @@ for probe in (
     probe_shared_pages,
     probe_running_program,
     probe_per_call_append,
+    probe_stopped_server,
     probe_late_reply,
 ):
     print(probe.__name__.removeprefix("probe_"), flush=True)

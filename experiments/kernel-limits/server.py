@@ -31,7 +31,7 @@ class Server:
 
     def __init__(self, content: bytes = bytes(4096), options: str = "default_permissions", device: str = "") -> None:
         self.content, self.file_node, self.file_mode = content, FIRST_FILE_NODE, 0o755
-        self.attribute_timeout = self.write_back_delay = 0.0
+        self.attribute_timeout = self.attribute_delay = self.write_back_delay = 0.0
         self.requests: list[Request] = []
         self.path, self.connection = Path(tempfile.mkdtemp()), os.open("/dev/fuse", os.O_RDWR)
         options = f"fd={self.connection},rootmode=40000,user_id=0,group_id=0,allow_other,{options}"
@@ -77,6 +77,7 @@ class Server:
                 return struct.pack("Q32x", node) + self.encode_attributes(node)
             case "GETATTR":
                 timeout = struct.pack("QI4x", 0, round(self.attribute_timeout * 1e9))
+                time.sleep(self.attribute_delay)
                 return timeout + self.encode_attributes(request.node)
             case "OPEN":
                 is_direct = struct.unpack_from("I", request.body)[0] & os.O_ACCMODE == os.O_WRONLY

@@ -53,5 +53,6 @@ mod xattrs;
 
 pub use control::{IncompleteEntry, LastCompleteVersion, MountControl, ReplicationError, SubtreeConflicts};
 pub use copies::TagRequest;
+pub use kernel_cache::run_watchdog_if_requested;
 pub use mount::{MountFlags, serve_mount};
 pub use snapshots::{SnapshotCommand, SnapshotFailure, SnapshotOutput};

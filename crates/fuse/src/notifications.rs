@@ -3,7 +3,7 @@
 use std::fs::File;
 use std::io::{self, Write};
 use std::ops::Range;
-use std::os::fd::OwnedFd;
+use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
 
 use bytes::BufMut;
 
@@ -25,6 +25,10 @@ pub(crate) struct Notifications {
 impl Notifications {
     pub fn new(device: OwnedFd, can_expire_dentries: bool) -> Self {
         Self { device: device.into(), can_expire_dentries }
+    }
+
+    pub fn get_connection(&self) -> BorrowedFd<'_> {
+        self.device.as_fd()
     }
 
     /// Also makes the kernel ignore the attributes in replies to earlier requests. It does not block.

@@ -53,6 +53,7 @@ struct CommandLine {
 }
 
 fn main() -> ExitCode {
+    pandofs_fuse::run_watchdog_if_requested();
     mimalloc::option_set(mimalloc::sys::mi_option_purge_delay, PAGE_RETENTION_MILLISECONDS);
     let arguments = mount_helper::translate_arguments(std::env::args_os().collect());
     let CommandLine { command } = arguments.and_then(CommandLine::try_parse_from).unwrap_or_else(|error| error.exit());

@@ -13,11 +13,11 @@ A documented limit, first reproduced by a model developer.
   of its mount, if its last name changes or loses its lease.
 - **Other PID namespaces.** Their threads cannot be sampled, so they get no timeouts. A mount in a container therefore serves the
   processes outside at the cost below.
-- **Open.** A mount that is stopped, or whose clock is, can do none of this, and the kernel takes no absolute deadline. Giving no timeouts
+- **Open.** A mount that is stopped together with its [watchdog](../../kernel-limits.md#a-lease-outlasts-a-stopped-mount-or-a-stopped-clock), or whose clock is, can do none of this, and the kernel takes no absolute deadline. Giving no timeouts
   to any thread was tried, and made the case of a stopped mount pass. In three alternating runs of a debug build on a loaded machine, five
   `git status` then took 6.0 to 6.2 s instead of 0.46 to 0.64 s, five `grep -r` 4.7 to 5.4 s instead of 1.2 s, `git add` 12 s instead of 6 s,
   and a repeated `stat` 1.2 ms instead of 3 µs. It was not kept, for that cost and because a paused virtual machine would still use the
   mount's own cache. `--no-cache` covers both.
 - **Test.** `starved_lookup_keeps_old_name.py`, `late_reply_outside_pid_namespace.py` and `threads_of_another_pid_namespace_get_no_timeout`.
-  `stopped_mount_keeps_old_attributes.py` is expected to fail. So is `suspended_mount_keeps_old_name.py`, in which a model tester stops both clocks
+  `frozen_mount_keeps_old_attributes.py` is expected to fail. So is `suspended_mount_keeps_old_name.py`, in which a model tester stops both clocks
   of the mount's process. Stopping only the monotonic one gave no old name.

@@ -30,6 +30,16 @@ pub(super) enum Subject {
     Attributes(Inode),
 }
 
+impl Subject {
+    /// The node whose attributes the kernel checks before it uses this subject.
+    pub fn get_checked_node(&self) -> NodeId {
+        match self {
+            Self::Dentry(dentry) => dentry.location.0,
+            Self::Attributes(inode) => inode.0,
+        }
+    }
+}
+
 /// A thread that has been sent a reply with a timeout. The kernel starts that timeout only when the thread runs again.
 #[derive(Clone, Copy)]
 pub(super) struct Recipient {

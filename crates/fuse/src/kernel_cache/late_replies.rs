@@ -2,9 +2,10 @@
 //!
 //! The kernel starts a timeout when that thread runs again, so its name can become valid long after the lease. Such a name
 //! is watched until the thread has run and the timeout has elapsed. If its lease ends earlier, its directory gets a
-//! [barrier](super::recalls) for the rest of that time.
+//! [barrier](super::recalls) for the rest of that time. While this process is stopped, its [watchdog](super::watchdog) acts for it.
 
-use std::cell::{Cell, RefCell};
+use std::cell::{Cell, OnceCell, RefCell};
+use std::io;
 use std::rc::{Rc, Weak};
 use std::time::Duration;
 
@@ -14,11 +15,12 @@ use smallvec::SmallVec;
 use tokio::sync::oneshot;
 
 use super::grants::{Dentry, Subject};
+use super::watchdog::Watchdog;
 use super::{KernelCache, MAX_TIMEOUT, TIMEOUT_MARGIN};
 use crate::threads::{ThreadState, read_thread_state};
 
 /// A thread is sampled twice within [`TIMEOUT_MARGIN`] of its reply.
-const POLL_INTERVAL: Duration = Duration::from_millis(10);
+pub(super) const POLL_INTERVAL: Duration = Duration::from_millis(10);
 /// Far more processor time than a thread needs to apply a reply.
 const APPLY_TIME: Duration = Duration::from_micros(500);
 
@@ -50,6 +52,7 @@ pub(super) struct LateReplies {
     pending: RefCell<HashMap<u32, PendingReply>>,
     names: RefCell<Vec<LateName>>,
     is_polling: Cell<bool>,
+    watchdog: OnceCell<Watchdog>,
 }
 
 impl LateReplies {
@@ -60,10 +63,29 @@ impl LateReplies {
 }
 
 impl KernelCache {
+    pub fn start_watchdog(&self) -> io::Result<()> {
+        if let Some(watchdog) = Watchdog::start(self.notifications.get_connection())? {
+            self.late_replies.watchdog.get_or_init(|| watchdog);
+        }
+        Ok(())
+    }
+
+    /// No thread was sampled while this process was stopped, so any pending reply can have been late.
+    pub(super) fn cover_replies_after_stop(self: &Rc<Self>) {
+        let LateReplies { pending, names, watchdog, .. } = &self.late_replies;
+        if watchdog.get().is_some_and(Watchdog::take_stop) {
+            pending.borrow_mut().values_mut().for_each(|reply| self.cover_late_reply(reply));
+            names.borrow_mut().retain_mut(|name| self.check_late_name(name));
+        }
+    }
+
     pub(super) fn record_reply(self: &Rc<Self>, thread_id: u32, subject: Subject, time: Duration) {
         let mut pending = self.late_replies.pending.borrow_mut();
         let reply = pending.entry(thread_id).or_default();
         (reply.time, reply.run_time) = (time, None);
+        if let Some(watchdog) = self.late_replies.watchdog.get() {
+            watchdog.add_node(subject.get_checked_node());
+        }
         reply.subjects.push(subject);
         if !self.late_replies.is_polling.replace(true) {
             self.runtime.spawn(self.clone().poll_replies());
@@ -76,12 +98,21 @@ impl KernelCache {
     }
 
     async fn poll_replies(self: Rc<Self>) {
-        let LateReplies { pending, names, is_polling } = &self.late_replies;
-        while !pending.borrow().is_empty() || !names.borrow().is_empty() {
+        let LateReplies { pending, names, is_polling, watchdog } = &self.late_replies;
+        loop {
             self.runtime.sleep(POLL_INTERVAL).await;
+            self.cover_replies_after_stop();
             let now = self.get_time();
             pending.borrow_mut().retain(|&id, reply| now < reply.time + POLL_INTERVAL || self.sample_thread(id, reply));
             names.borrow_mut().retain_mut(|name| self.check_late_name(name));
+            if let Some(watchdog) = watchdog.get() {
+                let (pending, names) = (pending.borrow(), names.borrow());
+                let nodes = pending.values().flat_map(|reply| &reply.subjects).map(Subject::get_checked_node);
+                watchdog.retain_nodes(nodes.chain(names.iter().map(|name| name.dentry.location.0)));
+            }
+            if pending.borrow().is_empty() && names.borrow().is_empty() {
+                break;
+            }
         }
         is_polling.set(false);
     }

@@ -9,8 +9,10 @@
 
 mod grants;
 mod late_replies;
+mod node_ring;
 mod permits;
 mod recalls;
+mod watchdog;
 
 use std::cell::{Cell, RefCell};
 use std::hash::Hash;
@@ -30,6 +32,7 @@ use self::grants::{Grants, Recipient, Subject};
 use self::late_replies::LateReplies;
 pub(crate) use self::permits::NotificationKind;
 use self::permits::NotificationPermits;
+pub use self::watchdog::run_watchdog_if_requested;
 use crate::inode_numbers::InodeNumbers;
 use crate::nodes::{Location, NodeId};
 use crate::notifications::Notifications;
@@ -113,6 +116,7 @@ impl KernelCache {
     }
 
     pub fn start_request(self: &Rc<Self>) -> RequestGuard {
+        self.cover_replies_after_stop();
         let start_time = self.get_time();
         let generation = Cell::new(Some(self.grants.borrow_mut().pin_generation(start_time)));
         RequestGuard { cache: self.clone(), nodes: RefCell::default(), start_time, generation }

@@ -14,6 +14,8 @@ from common import IS_CONTROL, Cluster, MissingRequirementError, Result, find_pr
 def check_durability(work_directory: Path) -> Result:
     if [int(number) for number in re.findall(r"\d+", os.uname().release)[:2]] < [6, 18]:
         raise MissingRequirementError("the case needs Linux 6.18")
+    if not os.access("/dev/loop-control", os.W_OK):
+        raise MissingRequirementError("the case needs loop devices")
     cluster = Cluster(work_directory, "--sites 1 --shards 2 --mounts 2")
     mount, libc = cluster.get_mount("austin"), ctypes.CDLL(None)
     (mount_pid,) = find_processes(mount)

@@ -38,6 +38,15 @@ impl File {
         }
     }
 
+    /// Runs an `edit` that is part of the call which has opened this handle. Its program has seen no version yet, so the edit
+    /// applies to whichever the buffer has.
+    pub async fn run_as_new_handle<T>(&self, edit: impl Future<Output = T>) -> T {
+        self.record_event(HandleEvent::StartedOpeningEdit);
+        let result = edit.await;
+        self.record_event(HandleEvent::EndedOpeningEdit);
+        result
+    }
+
     pub(super) fn is_outdated(&self) -> bool {
         self.buffer.lock_state().handles.is_outdated(self.id)
     }

@@ -119,9 +119,10 @@ impl Vfs {
         let Some(id) = handle.or_else(opened_handle) else {
             return self.truncate_path(caller, node, inode, size).await;
         };
-        let handle = self.use_handle(id)?;
+        let (is_part_of_open, handle) = (handle.is_none(), self.use_handle(id)?);
         handle.set_editing_user(caller);
-        handle.node.set_size(&handle.file, caller.thread, size).await?;
+        let truncation = handle.node.set_size(&handle.file, caller.thread, size);
+        if is_part_of_open { handle.file.run_as_new_handle(truncation).await } else { truncation.await }?;
         Ok(handle.file.get_known_attributes())
     }
 
@@ -134,15 +135,10 @@ impl Vfs {
         size: u64,
     ) -> Result<Attributes, Error> {
         let file = caller.client.open_file(inode, OpenOptions::WRITE).await?;
-        let is_other_version =
-            |other: &Handle| other.node.is_retired() || other.file.get_content_id() != file.get_content_id();
-        if self.find_handle(node).is_some_and(|other| is_other_version(&other)) {
-            // The visible version has another node, which the kernel finds when it repeats the call.
-            return Err(Error::OutdatedNode);
-        }
+        let file = self.match_node_version(caller.thread, node, file)?;
         let handle = self.attach_file(node, file, OpenFlags { options: OpenOptions::WRITE, is_append: false }).await;
         handle.is_released.set(true);
-        handle.node.set_size(&handle.file, caller.thread, size).await?;
+        handle.file.run_as_new_handle(handle.node.set_size(&handle.file, caller.thread, size)).await?;
         // With a further writer, returning the delegation would need the inode lock, which the caller holds.
         match handle.node.has_handle(HandleId::is_writable) {
             true => handle.file.sync().await?,

@@ -17,23 +17,10 @@ impl Vfs {
         &self,
         thread: u32,
         node: NodeId,
-        mut file: File,
+        file: File,
         flags: OpenFlags,
     ) -> Result<Rc<Handle>, Error> {
-        let is_repetition = self.refused_threads.borrow_mut().remove(&thread);
-        if let Some(other) = self.find_handle(node)
-            && (other.node.is_retired() || other.file.get_content_id() != file.get_content_id())
-        {
-            // The kernel repeats the call once, after a lookup. If that node has other bytes too, they were current at that
-            // lookup, or the path names a descriptor and stands for the earlier handle.
-            if !is_repetition {
-                self.refused_threads.borrow_mut().insert(thread);
-                return Err(Error::OutdatedNode);
-            }
-            other.node.check_retirement()?;
-            file = file.join_handle(&other.file);
-        }
-        let handle = self.attach_file(node, file, flags).await;
+        let handle = self.attach_file(node, self.match_node_version(thread, node, file)?, flags).await;
         handle.opener.set(Some(thread));
         handle.owner.set(Some(thread));
         if handle.id.is_readable() || flags.is_append {
@@ -46,6 +33,22 @@ impl Vfs {
             handle.node.expect_read(thread);
         }
         Ok(handle)
+    }
+
+    /// Returns `file`, which a call by path has opened, or a handle that shares the bytes of `node` in its place.
+    pub(super) fn match_node_version(&self, thread: u32, node: NodeId, file: File) -> Result<File, Error> {
+        let is_repetition = self.refused_threads.borrow_mut().remove(&thread);
+        let has_other_version =
+            |other: &Rc<Handle>| other.node.is_retired() || other.file.get_content_id() != file.get_content_id();
+        let Some(other) = self.find_handle(node).filter(has_other_version) else { return Ok(file) };
+        // The kernel repeats the call once, after a lookup. If that node has other bytes too, they were current at that
+        // lookup, or the path names a descriptor and stands for the earlier handle.
+        if !is_repetition {
+            self.refused_threads.borrow_mut().insert(thread);
+            return Err(Error::OutdatedNode);
+        }
+        other.node.check_retirement()?;
+        Ok(file.join_handle(&other.file))
     }
 
     /// Like [`Self::attach_opened_file`], for the result of a create, which can be an existing file.

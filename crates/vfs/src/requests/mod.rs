@@ -29,7 +29,7 @@ pub struct Vfs {
     mount: Rc<Mount>,
     handles: RefCell<HashMap<HandleId, Rc<Handle>>>,
     handle_count: Cell<u64>,
-    /// The threads whose last open was refused, so that the kernel repeats it.
+    /// The threads whose last `open` or `truncate` was refused, so that the kernel repeats it.
     refused_threads: RefCell<HashSet<u32>>,
 }
 

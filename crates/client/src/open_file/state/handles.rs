@@ -40,6 +40,9 @@ pub(crate) enum HandleEvent {
     /// The application has got bytes, or has used the size in a call on the handle.
     Used,
     ReadUnderLock,
+    /// Until `EndedOpeningEdit`, the handle counts as opened on the base, even after a move.
+    StartedOpeningEdit,
+    EndedOpeningEdit,
     /// The handle has a mapping, or reads through the page cache.
     UsedPages,
     Edited {
@@ -72,6 +75,7 @@ struct Handle {
     is_mappable: bool,
     is_append_only: bool,
     uses_pages: bool,
+    is_opening: bool,
     /// It had no lock at its last edit. Its output can be unfinished, so no other handle moves the buffer.
     is_last_edit_unlocked: bool,
     /// Set if the handle is *outdated*: the size of the version that it has not read.
@@ -108,6 +112,7 @@ impl Handles {
             is_mappable: false,
             is_append_only: false,
             uses_pages: false,
+            is_opening: false,
             is_last_edit_unlocked: false,
             unread_size: None,
             former: None,
@@ -127,6 +132,10 @@ impl Handles {
             HandleEvent::DeclaredMappable => handle.is_mappable = true,
             HandleEvent::DeclaredAppendOnly => handle.is_append_only = true,
             HandleEvent::UsedPages => handle.uses_pages = true,
+            HandleEvent::StartedOpeningEdit => {
+                (handle.is_opening, handle.unread_size, handle.former) = (true, None, None)
+            }
+            HandleEvent::EndedOpeningEdit => handle.is_opening = false,
             HandleEvent::Used => handle.former = None,
             HandleEvent::ReadUnderLock => (handle.unread_size, handle.former) = (None, None),
             HandleEvent::Edited { has_lock } => {
@@ -139,7 +148,7 @@ impl Handles {
     /// The buffer has left `source` for `target`, which is on another branch. If that is the branch of the former version
     /// `restored`, the handles with that version regain their former state.
     pub fn record_move(&mut self, source: MovedVersion, target: MovedVersion, restored: Option<VersionId>) {
-        for handle in self.handles.values_mut().filter(|handle| handle.is_writable()) {
+        for handle in self.handles.values_mut().filter(|handle| handle.is_writable() && !handle.is_opening) {
             let view = handle.former.unwrap_or(FormerView {
                 base: source,
                 unread_size: handle.unread_size,
@@ -322,6 +331,16 @@ mod tests {
         assert_eq!(handles.check_edit(2, &(0..1), 4, false), EditVerdict::RestoreVersion(remote.version));
         handles.record_move(former, remote, Some(remote.version));
         assert_eq!(handles.check_edit(2, &(0..1), 10, false), EditVerdict::KeepBase);
+    }
+
+    #[test]
+    fn a_move_does_not_outdate_the_truncation_of_an_open() {
+        let (mut handles, former) = (create_writers(), create_version(1, 4));
+        handles.record_move(former, create_version(2, 10), None);
+        handles.handle_event(1, HandleEvent::StartedOpeningEdit);
+        handles.record_move(create_version(2, 10), create_version(3, 10), None);
+        let verdicts = [1, 2].map(|id| handles.check_edit(id, &(0..u64::MAX), 10, false));
+        assert_eq!(verdicts, [EditVerdict::Supersede, EditVerdict::RestoreVersion(former.version)]);
     }
 
     #[test]

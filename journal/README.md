@@ -67,6 +67,7 @@ describe the code as it was when they were written. [The manual](../README.md#do
 - [Which version a writer edits after a remote write](remote-version-views.md)
 - [Wrong answers that a FUSE mount cannot prevent](kernel-limits.md)
 - [A reader beside a writer or a running program](readers-beside-writers.md)
+- [Zeros in the read of a preempted thread](preempted-readers.md)
 
 ## Operating a cluster
 

@@ -98,7 +98,7 @@ Direct handles cost a request for each `read` through `O_RDWR`, as in version 0.
 - Before Linux 6.6, a cached write that extends a file makes the kernel ignore all sizes. If it waits for the page of another thread's fill while another mount
   shortens the file, that `read` fails with `EIO` after 2 s, since its page would be padded with zeros. `random_calls` stalled like this once in about 300 s.
   Answering from a snapshot of the former version would avoid the error.
-- The windows of K9 remain: a reader that is preempted between taking a page and reading the size can get zeros. That is the probable cause of 1 read with zeros among 16,035 in an early run.
+- A reader that is preempted between taking a page and reading the size can get zeros, [unless the mount knows its thread](preempted-readers.md).
 - A kernel that gives FUSE large folios could report the failure of a long fill, because that need not be a read-ahead then.
 - The tests in `crates/vfs/tests` have not been run with each single rule removed.
 - All requests go through the event loop. No FUSE thread uses `SharedFile` yet.

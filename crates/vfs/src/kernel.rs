@@ -1,6 +1,7 @@
 //! What this crate needs from the kernel.
 
 use std::ops::Range;
+use std::time::Duration;
 
 pub use pandofs_client::open_file::InodeLock;
 use pandofs_runtime::LocalBoxFuture;
@@ -56,6 +57,9 @@ pub trait Kernel {
     /// Completes once the mount has answered the write-backs in `range`, which has at most 1 GiB. It can also wait for the
     /// inode lock, and for locked pages.
     fn probe_write_backs(&self, node: NodeId, range: Range<u64>) -> ControlCall<()>;
+
+    /// The processor time that each of `threads` has had, or `None` if it is not runnable.
+    fn read_run_times(&self, threads: Vec<u32>) -> KernelCall<Vec<Option<Duration>>>;
 
     /// Precedes a change of mode or owner, after which an unprivileged mount may be unable to open the descriptor.
     fn prepare_permission_change(&self, node: NodeId) -> KernelCall<()>;

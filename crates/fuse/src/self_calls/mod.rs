@@ -7,6 +7,7 @@
 mod descriptors;
 mod pool;
 mod requests;
+mod run_times;
 mod system_calls;
 
 use std::cell::{Cell, RefCell};
@@ -15,6 +16,7 @@ use std::ops::Range;
 use std::os::fd::BorrowedFd;
 use std::rc::Rc;
 use std::sync::Arc;
+use std::time::Duration;
 
 use fuser::{Errno, InitFlags, ReplyLseek};
 use futures_util::FutureExt;
@@ -189,6 +191,10 @@ impl Kernel for SelfCalls {
             system_calls::probe_write_backs(file, range);
             Ok(())
         })
+    }
+
+    fn read_run_times(&self, threads: Vec<u32>) -> KernelCall<Vec<Option<Duration>>> {
+        Box::pin(self.directory.pool.start_job(move || threads.into_iter().map(run_times::read_run_time).collect()))
     }
 
     fn prepare_permission_change(&self, node: NodeId) -> KernelCall<()> {

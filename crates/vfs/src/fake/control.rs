@@ -87,6 +87,14 @@ impl Kernel for FakeKernel {
         })
     }
 
+    fn read_run_times(&self, threads: Vec<u32>) -> KernelCall<Vec<Option<Duration>>> {
+        let is_preempted =
+            |thread| self.0.upgrade().is_some_and(|mount| mount.preempted_threads.borrow().contains(thread));
+        Box::pin(std::future::ready(Vec::from_iter(
+            threads.iter().map(|thread| is_preempted(thread).then_some(Duration::ZERO)),
+        )))
+    }
+
     fn prepare_permission_change(&self, _: NodeId) -> KernelCall<()> {
         Box::pin(async {})
     }

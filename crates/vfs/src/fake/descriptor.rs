@@ -3,6 +3,7 @@
 use std::collections::VecDeque;
 use std::ops::Range;
 use std::rc::Rc;
+use std::time::Duration;
 
 use pandofs_client::{AttributeChanges, FileLock, LockOwner, LockRange};
 
@@ -103,7 +104,21 @@ impl Descriptor {
             return Ok(self.mount.send_request(read).await?.to_vec());
         }
         self.update_attributes().await?;
+        // A `read` ends at the size that it has found at its start.
+        let length = length.min(self.get_cached_size().saturating_sub(offset) as usize);
+        self.mount.wait_for_scheduler().await;
         self.load_bytes(offset, length).await
+    }
+
+    /// `pread` of the first page, by a thread that is preempted for `duration` between taking the page and reading the size.
+    pub async fn read_with_preemption(&self, duration: Duration) -> Result<Vec<u8>, Error> {
+        self.update_attributes().await?;
+        let mut bytes = self.fill_page(0).await?.data.borrow().clone().expect("it was filled");
+        self.mount.preempted_threads.borrow_mut().insert(self.thread);
+        self.mount.client.get_runtime().sleep(duration).await;
+        self.mount.preempted_threads.borrow_mut().remove(&self.thread);
+        bytes.truncate(self.get_cached_size() as usize);
+        Ok(bytes)
     }
 
     /// Reads through the mapping, up to the kernel's size.

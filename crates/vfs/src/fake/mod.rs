@@ -13,7 +13,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use pandofs_client::{Attributes, Client};
-use pandofs_runtime::HashMap;
+use pandofs_runtime::{HashMap, HashSet};
 
 pub use self::descriptor::Descriptor;
 use self::inode::KernelInode;
@@ -29,6 +29,7 @@ pub struct FakeMount {
     client: Client,
     vfs: Vfs,
     inodes: RefCell<HashMap<NodeId, Rc<KernelInode>>>,
+    preempted_threads: RefCell<HashSet<u32>>,
 }
 
 impl FakeMount {
@@ -37,6 +38,7 @@ impl FakeMount {
             vfs: Vfs::new(client.clone(), Rc::new(control::FakeKernel(mount.clone()))),
             client,
             inodes: RefCell::default(),
+            preempted_threads: RefCell::default(),
         })
     }
 

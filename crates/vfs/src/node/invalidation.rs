@@ -102,6 +102,9 @@ impl Node {
                 self.apply_turn_event(TurnEvent::AllDropped);
             }
         }
+        if self.find_file_size().is_some_and(|size| range.contains(&size)) {
+            self.wait_for_padding_holders().await;
+        }
         if self.find_file_size().is_some_and(|size| size < range.end) {
             self.wait_for_running_reads().await;
         }

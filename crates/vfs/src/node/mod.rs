@@ -3,6 +3,7 @@
 pub mod edits;
 mod fills;
 mod invalidation;
+mod padding;
 mod page_cache;
 mod running_reads;
 mod size_updates;
@@ -107,6 +108,7 @@ impl Node {
             table.remove_kept_pages(id, pages);
             let is_current = pages.version.is_some() && pages.version == find_saved_version(file);
             state.pages.handle_event(if is_current { PageEvent::Populated } else { PageEvent::FoundOutdated });
+            state.padding.handle_event(ReaderEvent::PagePadded);
         }
         if let Some(sent) = table.find_sent_size(id).filter(|sent| sent.is_unconfirmed || sent.size != file.get_size())
         {
@@ -247,10 +249,11 @@ impl Node {
     }
 
     fn apply_reader_event(&self, event: ReaderEvent) {
+        self.state.borrow_mut().padding.handle_event(event);
         if self.mount.features.may_read_dropped_pages {
             self.state.borrow_mut().readers.handle_event(event, self.get_time());
-            self.changed.notify_waiters();
         }
+        self.changed.notify_waiters();
     }
 
     /// The activity ends when the result is dropped.

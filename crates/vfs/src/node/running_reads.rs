@@ -45,6 +45,7 @@ impl Node {
 
     /// Call with a reply after which `thread` can read without asking for the attributes.
     pub fn expect_read(&self, thread: u32) {
+        self.state.borrow_mut().padding.record_reader(thread);
         let needs_fill = !self.get_state().pages.has_pages() && self.find_file_size() > Some(0);
         self.apply_read_event(if needs_fill {
             ReadEvent::FillExpected { thread }

@@ -2,6 +2,7 @@
 
 pub mod handle_id;
 pub mod node_table;
+pub mod padding;
 pub mod pages;
 pub mod readers;
 pub mod running_reads;
@@ -15,6 +16,7 @@ pub const UNKNOWN_THREAD: u32 = 0;
 /// What the mount knows about the kernel's state of an open node.
 #[derive(Default)]
 pub struct NodeState {
+    pub padding: padding::Padding,
     pub pages: pages::PageState,
     pub readers: readers::Readers,
     pub running_reads: running_reads::RunningReads,

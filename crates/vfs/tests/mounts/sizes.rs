@@ -1,6 +1,8 @@
 //! Appends and truncations beside other mounts and readers.
 
-use futures_util::future::join_all;
+use std::time::Duration;
+
+use futures_util::future::{join, join_all};
 use pandofs_vfs::fake::{MAX_FILL_BYTES, MAX_WRITE_BYTES};
 
 use crate::fixture::*;
@@ -51,6 +53,26 @@ fn reader_gets_no_zeros_beside_appends_and_truncations() {
             };
             fixture.repeat_during(write, read).await;
             assert!(byte_count > 0);
+        });
+    }
+}
+
+#[test]
+fn preempted_reader_gets_no_zeros_beside_an_append() {
+    for is_same_mount in [false, true] {
+        run_test(b"old", async |fixture| {
+            let mount = fixture.create_mount(AUSTIN);
+            let reader = fixture.open_file(&mount, READ).await;
+            let writer =
+                fixture.open_file(&if is_same_mount { mount } else { fixture.create_mount(AUSTIN) }, APPEND).await;
+            let append = async {
+                fixture.cluster.administrator.runtime.sleep(Duration::from_millis(100)).await;
+                writer.write_at(0, b"new").await.unwrap();
+                writer.close().await.unwrap();
+            };
+            let (bytes, ()) = join(reader.read_with_preemption(Duration::from_millis(500)), append).await;
+            assert_eq!(bytes.unwrap(), b"old", "is_same_mount={is_same_mount}");
+            assert_eq!(reader.read_at(0, 10).await.unwrap(), b"oldnew");
         });
     }
 }

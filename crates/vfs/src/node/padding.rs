@@ -1,0 +1,30 @@
+//! Delays a change of size until no preempted reader holds the padded last page (K9e).
+
+use std::time::Duration;
+
+use super::Node;
+use crate::state::NodeState;
+use crate::state::pages::Activity;
+
+const FIRST_CHECK_INTERVAL: Duration = Duration::from_micros(500);
+const MAX_CHECK_INTERVAL: Duration = Duration::from_millis(8);
+
+impl Node {
+    /// Call after the last page has been dropped, while fills are suspended. It needs no timeout, because it waits only for
+    /// threads that are runnable.
+    pub(super) async fn wait_for_padding_holders(&self) {
+        let is_edit_running = self.get_state().pages.has_activity(Activity::Edit);
+        let mut holders = self.get_state().padding.list_holders(is_edit_running);
+        let mut interval = FIRST_CHECK_INTERVAL;
+        while !holders.is_empty() && self.has_handle(|id| !id.is_direct()) {
+            let threads = Vec::from_iter(holders.iter().map(|holder| holder.thread));
+            let mut run_times = self.mount.kernel.read_run_times(threads).await.into_iter();
+            holders.retain_mut(|holder| holder.observe_run_time(run_times.next().flatten()));
+            let have_left = |state: &NodeState| holders.iter().all(|holder| state.padding.has_sent_request(holder));
+            let _ = self.get_runtime().run_with_timeout(interval, self.wait_until(have_left)).await;
+            holders.retain(|holder| !self.get_state().padding.has_sent_request(holder));
+            interval = MAX_CHECK_INTERVAL.min(interval * 2);
+        }
+        self.state.borrow_mut().padding.record_release();
+    }
+}

@@ -1,0 +1,115 @@
+//! The threads that can still hold the padded last page of a node after it has been dropped (K9e).
+//!
+//! A `read` takes its pages first, and the size of the file afterwards. If its thread is preempted in between while the file
+//! grows, it returns the padding as data. So the size may change only once each reader has left that window, which its next
+//! request proves, and so does the scheduler's account of it.
+
+use std::time::Duration;
+
+use pandofs_runtime::HashMap;
+
+use super::UNKNOWN_THREAD;
+use super::readers::ReaderEvent;
+
+/// The window takes under a microsecond. The rest covers interrupts, which can count as run time.
+const MIN_RUN_TIME: Duration = Duration::from_micros(200);
+/// At this number of threads, the half with the oldest requests is forgotten.
+const MAX_THREAD_COUNT: usize = 512;
+
+#[derive(Default)]
+pub struct Padding {
+    is_cached: bool,
+    /// The number of the last request of each thread that has opened or read the node.
+    request_numbers: HashMap<u32, u64>,
+    request_count: u64,
+    last_editor: u32,
+}
+
+impl Padding {
+    pub fn handle_event(&mut self, event: ReaderEvent) {
+        match event {
+            ReaderEvent::ReadArrived { thread } => self.record_reader(thread),
+            ReaderEvent::EditArrived { thread } => self.last_editor = thread,
+            ReaderEvent::PagePadded => self.is_cached = true,
+            ReaderEvent::ReadAnswered { .. } | ReaderEvent::GracePeriodEnded { .. } => {}
+        }
+    }
+
+    pub fn record_reader(&mut self, thread: u32) {
+        if thread == UNKNOWN_THREAD {
+            return;
+        }
+        self.request_count += 1;
+        self.request_numbers.insert(thread, self.request_count);
+        if self.request_numbers.len() >= MAX_THREAD_COUNT {
+            let mut numbers = Vec::from_iter(self.request_numbers.values().copied());
+            let median = *numbers.select_nth_unstable(MAX_THREAD_COUNT / 2).1;
+            self.request_numbers.retain(|_, number| *number >= median);
+        }
+    }
+
+    /// Call after the page has been dropped. `is_edit_running` tells whether the last editor is waiting for its reply.
+    pub fn list_holders(&self, is_edit_running: bool) -> Vec<Holder> {
+        let may_hold = |thread| self.is_cached && !(is_edit_running && thread == self.last_editor);
+        let readers = self.request_numbers.iter().filter(|&(&thread, _)| may_hold(thread));
+        Vec::from_iter(readers.map(|(&thread, &request_number)| Holder {
+            thread,
+            request_number,
+            first_run_time: None,
+        }))
+    }
+
+    pub fn has_sent_request(&self, holder: &Holder) -> bool {
+        self.request_numbers.get(&holder.thread).is_some_and(|&number| number != holder.request_number)
+    }
+
+    /// Call once no holder remains.
+    pub fn record_release(&mut self) {
+        self.is_cached = false;
+    }
+}
+
+/// A thread that can hold the dropped page.
+pub struct Holder {
+    pub thread: u32,
+    request_number: u64,
+    first_run_time: Option<Duration>,
+}
+
+impl Holder {
+    /// Returns whether the thread can still hold the page. See [`Kernel::read_run_times`](crate::Kernel::read_run_times).
+    pub fn observe_run_time(&mut self, run_time: Option<Duration>) -> bool {
+        run_time.is_some_and(|time| time < *self.first_run_time.get_or_insert(time) + MIN_RUN_TIME)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::ReaderEvent::*;
+    use super::*;
+
+    #[test]
+    fn reader_holds_a_padded_page_until_it_sends_a_request_runs_or_sleeps() {
+        let mut padding = Padding::default();
+        for event in [ReadArrived { thread: 7 }, ReadArrived { thread: 8 }, EditArrived { thread: 8 }] {
+            padding.handle_event(event);
+        }
+        assert!(padding.list_holders(false).is_empty());
+        padding.handle_event(PagePadded);
+        assert_eq!([false, true].map(|is_edit_running| padding.list_holders(is_edit_running).len()), [2, 1]);
+        let holder = &mut padding.list_holders(true)[0];
+        let run_times = [Some(1000), Some(1199), Some(1200), None].map(|time| time.map(Duration::from_micros));
+        assert_eq!(run_times.map(|time| holder.observe_run_time(time)), [true, true, false, false]);
+        assert!(!padding.has_sent_request(holder));
+        padding.handle_event(ReadArrived { thread: 7 });
+        assert!(padding.has_sent_request(holder));
+    }
+
+    #[test]
+    fn only_the_latest_readers_are_kept() {
+        let mut padding = Padding::default();
+        (1..=2000).for_each(|thread| padding.record_reader(thread));
+        assert!(padding.request_numbers.len() < MAX_THREAD_COUNT);
+        assert!((1745..=2000).all(|thread| padding.request_numbers.contains_key(&thread)));
+    }
+}

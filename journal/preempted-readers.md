@@ -1,0 +1,39 @@
+# Zeros in the read of a preempted thread
+
+## Problem
+
+A cached `read` takes its pages first, and the size of the file afterwards. The last page is padded with zeros. A local file system appends into that
+page, but a mount can only drop it. So a thread that is preempted in between combines the dropped page with the new size, and returns the padding.
+
+[`preempted-reader.c`](../tests/cases/preempted-reader.c) takes a reader's processor at a random instant, for up to 20 ms, while the size changes.
+These are its reads with zeros on an emulated Linux 6.12 with `preempt=full`:
+
+| Change | ext4 | Mount, before | Mount, now |
+|---|---|---|---|
+| Append, on the reader's mount | 0 in 1,000 rounds | **14 in 400** | 0 in 400 |
+| Append by another mount | | 0 in 150 | 0 in 150 |
+| Truncation | **564 in 1,000** | 0 in 120 | 0 in 120 |
+
+Another mount's commit probably outlasted the preemption there. It does give zeros in virtual time: see `preempted_reader_gets_no_zeros_beside_an_append`.
+Linux 7.3 with `preempt=none` gave none in any row, not even on ext4. There, only a hypervisor or an interrupt can stop a thread at that instant.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Direct I/O, or no attribute timeout, for all readers | Not built. Each cached read would cost a request. |
+| Write the new bytes into the page with a store notification | Not built. The kernel raises the size before it copies them, and drops the page before it sends a direct write. |
+| Evict the page with `POSIX_FADV_DONTNEED`, which skips a page in use | Not built. It never evicts a mapped page, and comes too late for a direct write. |
+| A fixed grace period, as before Linux 6 | Not built. It delays each append beside an idle `tail -f`, and a thread can outlast it. |
+| Wait for every runnable thread of the machine | Not built. Any starved process would block the appends. |
+| **Wait for the known readers that are runnable** | Chosen, as K9e. |
+
+A node remembers at least the last 256 threads that have opened it or sent a request of a `read`. After it has dropped a padded page, the size stays until each of
+them has sent a request, is not runnable, or has run for 200 µs by `/proc/TID/schedstat`. A sleeping reader costs one read of `/proc`. Appends pay
+nothing unless the last page has been read since the previous one, and reads pay nothing.
+
+## What remains
+
+- The mount does not know a thread outside its PID namespace, or one that has only read cached pages through another thread's descriptor.
+  Such a read sends no request, so only the first and the fifth option cover it.
+- A truncation cannot drop the last page while that can have stores. The kernel then zeroes it under a running read, as on ext4.

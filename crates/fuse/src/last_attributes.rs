@@ -1,11 +1,11 @@
 //! The last attributes of each node that the kernel has.
 //!
 //! The kernel reports no use of a FIFO, a working directory or an `O_PATH` descriptor, so their records get no lease. If
-//! such an inode is removed, its attributes continue here.
+//! this mount has removed such an inode, or has seen it removed, its attributes continue here.
 
 use std::cell::RefCell;
 
-use pandofs_client::{AttributeChanges, Attributes, Error, FileKind, FileTime};
+use pandofs_client::{AttributeChanges, Attributes, Error, FileKind, FileTime, NamespaceError};
 use pandofs_runtime::HashMap;
 
 use crate::nodes::NodeId;
@@ -42,7 +42,11 @@ impl LastAttributes {
     pub fn complete_result(&self, node: NodeId, result: Result<Attributes, Error>) -> Result<Attributes, Error> {
         match (result, self.0.borrow().get(&node)) {
             (Ok(Attributes { link_count: 0, .. }), Some((last, true))) => Ok(*last),
-            (Err(error), Some((last, _))) if error.is_not_found() => Ok(Attributes { link_count: 0, ..*last }),
+            // Attributes from before another mount's removal can lack a later change.
+            (Err(error), Some((last, _))) if error.is_not_found() => match last.link_count {
+                0 => Ok(*last),
+                _ => Err(NamespaceError::StaleInode.into()),
+            },
             _ => result,
         }
     }

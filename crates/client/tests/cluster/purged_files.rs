@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use pandofs_client::{AttributeChanges, Client, File, Inode, OpenOptions};
+use pandofs_client::{AttributeChanges, Client, File, Inode, NamespaceError, OpenOptions};
 use pandofs_protocol::HANDLE_LEASE_TIME;
 
 use crate::fixture::{AUSTIN, Fixture, MUNICH, generate_content, open_path, read_whole_file, run_test};
@@ -86,8 +86,8 @@ fn writers_of_a_purged_file_keep_their_versions_at_its_last_path() {
 }
 
 #[test]
-fn a_local_unlink_holds_until_the_purge_log_expires() {
-    for (day_count, expected_file_count) in [(29, 0), (31, 1)] {
+fn a_local_unlink_holds_after_the_purge_log_expires() {
+    for day_count in [29, 31] {
         run_test(4, async |fixture| {
             let ((process, client), other) = (fixture.create_pausable_client(), fixture.create_client(AUSTIN));
             let file = client.create_and_open(Inode::ROOT, b"f", 0o644, OpenOptions::READ_WRITE).await.unwrap();
@@ -107,11 +107,17 @@ fn a_local_unlink_holds_until_the_purge_log_expires() {
             process.set_clock_offset(offset_nanoseconds);
             fixture.sleep(Duration::from_secs(10)).await;
             process.resume();
-            append_and_sync(&file, "1").await;
-            append_and_sync(&file, "2").await;
-            assert_eq!(read_whole_file(&file).await, "12");
-            file.close().await.unwrap();
-            assert_eq!(fixture.read_converged_files("").await.len(), expected_file_count);
+            if day_count < 30 {
+                append_and_sync(&file, "1").await;
+                append_and_sync(&file, "2").await;
+                assert_eq!(read_whole_file(&file).await, "12");
+                file.close().await.unwrap();
+            } else {
+                let result = async { file.append(b"1").await.and(file.sync().await) }.await;
+                assert_eq!(result, Err(NamespaceError::StaleInode.into()));
+                let _ = file.close().await;
+            }
+            assert!(fixture.read_converged_files("").await.is_empty());
         });
     }
 }

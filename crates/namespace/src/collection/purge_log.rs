@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use pandofs_crdt::{FileKind, FileRecord, Inode};
-use pandofs_protocol::{Call, CommitResult, FileLocation, FileReference, Refusal, Reply, Response, VersionId};
+use pandofs_protocol::{Call, CommitResult, Error, FileLocation, FileReference, Refusal, Reply, Response, VersionId};
 use pandofs_runtime::codec::encode;
 use pandofs_storage::{KeyRange, ScanLimit, Table};
 use pandofs_store::{SITE_LOCAL_TAG, Store, StoreError, Write, WriteBatch};
@@ -25,6 +25,8 @@ const PURGE_LOG_TAG: u8 = 2;
 const COPY_VERSIONS_SUFFIX: u8 = 2;
 const COPIES_SUFFIX: u8 = 3;
 const RETENTION_TIME: Duration = Duration::from_secs(30 * 24 * 3600);
+/// The log is complete for this long, even if an earlier leader has trimmed it by a clock that was ahead.
+const COMPLETE_TIME: Duration = RETENTION_TIME.saturating_sub(Duration::from_secs(12 * 3600));
 const PAGE_LIMIT: ScanLimit = ScanLimit { row_count: 1024, byte_count: 1 << 18 };
 
 fn encode_key(timestamp: u64) -> Bytes {
@@ -116,17 +118,23 @@ pub(super) async fn trim_purge_log(store: &Store, shard: ShardId, table: &Table,
 }
 
 impl NamespaceService {
-    /// The response to `call` if it would revive a file in the log of `shard`. Rows never change, so this needs no lock.
+    /// The response to `call` if it would revive a file that is in the log of `shard`, or may have been trimmed from it. Rows
+    /// never change, so this needs no lock.
     pub async fn check_purge_log(&self, shard: ShardId, call: &Call) -> Result<Option<Response>, StoreError> {
         let Some((FileReference { inode, base: Some(base), .. }, purged)) = call.get_purged_file() else {
             return Ok(None);
         };
+        let refuse = |refusal| Response::Reply(Reply::Commits(CommitResult::Refused(vec![(0, refusal)])));
         let mut range = KeyRange::new(encode_key(purged.located_at), encode_key(u64::MAX));
         loop {
             // A new leader may not have applied the purge yet.
             let scan_page = || self.state.get_table(shard).scan(&range, PAGE_LIMIT);
             let rows = self.store.reads.read(shard, |_| Ok(scan_page())).await?;
-            let Some((last_key, _)) = rows.last() else { return Ok(None) };
+            let Some((last_key, _)) = rows.last() else {
+                let age = self.store.router.runtime.get_wall_time().saturating_sub(purged.located_at);
+                let is_complete = Duration::from_nanos(age) < COMPLETE_TIME;
+                return Ok((!is_complete).then(|| refuse(Refusal::Failed(Error::StaleInode))));
+            };
             if let Some(copy) = rows.iter().find_map(|(key, value)| search_row(key, value, inode, base)) {
                 let location = FileLocation {
                     inode: copy.unwrap_or(inode),
@@ -135,10 +143,7 @@ impl NamespaceService {
                     is_deleted: copy.is_none(),
                     is_local_unlink: copy.is_none(),
                 };
-                return Ok(Some(Response::Reply(Reply::Commits(CommitResult::Refused(vec![(
-                    0,
-                    Refusal::Deleted(location),
-                )])))));
+                return Ok(Some(refuse(Refusal::Deleted(location))));
             }
             range = range.start_after(last_key);
             self.store.router.runtime.yield_now().await;

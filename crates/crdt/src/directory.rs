@@ -31,7 +31,7 @@ pub struct PlacementTimestamp {
 }
 
 impl PlacementTimestamp {
-    pub(crate) fn get_operation_timestamp(&self) -> Timestamp {
+    pub fn get_operation_timestamp(&self) -> Timestamp {
         self.pin.map_or(self.base, |(_, pinned_at)| pinned_at)
     }
 }

@@ -87,6 +87,11 @@ impl PathChangeIndex {
         })
     }
 
+    pub fn list_departure_timestamps(&self, parent: Inode, directory: Inode) -> impl Iterator<Item = Timestamp> {
+        let key = (parent, directory);
+        self.departures.range((key, SiteId(0))..=(key, SiteId(u16::MAX))).map(|(_, &timestamp)| timestamp)
+    }
+
     pub fn get_departure_count(&self) -> usize {
         self.departures.len()
     }

@@ -4,6 +4,7 @@
 //!
 //! An operation is published on the shard that holds its record, and a manifest that refers to chunks is attached.
 
+use bytes::Bytes;
 use pandofs_chunks::Manifest;
 use pandofs_crdt::{Change, FileChange, FileKind, FileUpdate, Inode, ListingChange, Operation, OperationContext};
 use pandofs_protocol::ShardMap;
@@ -42,25 +43,29 @@ pub(crate) fn publish_operation(
     transaction: &mut Transaction,
     shards: ShardMap,
     operation: &Operation,
-    Annotations { listing_changes, context, predecessor, path_hash }: &Annotations,
+    annotations: &Annotations,
     files: &[FileUpdate],
     is_rewrite: bool,
 ) {
     let shard = match operation.change {
-        Change::Directory(_) => ShardId::TOPOLOGY,
+        Change::Directory(_) | Change::ReportUndoneMove { .. } => ShardId::TOPOLOGY,
         Change::File(_) | Change::DirectoryAttributes(_) | Change::UnionAccess(_) | Change::RestrictDirectory(_) => {
             shards.get_home_shard(operation.inode)
         }
     };
     let attachment = create_attachment(operation)
         .map(|attachment| Attachment { superseded: find_superseded_attachment(operation, files), ..attachment });
+    transaction.publish(shard, encode_operation(operation, annotations, is_rewrite), attachment);
+}
+
+pub(crate) fn encode_operation(operation: &Operation, annotations: &Annotations, is_rewrite: bool) -> Bytes {
+    let Annotations { listing_changes, context, predecessor, path_hash } = annotations;
     let is_write = matches!(operation.change, Change::File(FileChange::Write { .. }));
     let flags = u8::from(is_rewrite && is_write) * REWRITE_FLAG + u8::from(predecessor.is_some()) * PREDECESSOR_FLAG;
     let mut extensions = Extensions::default();
     predecessor.iter().for_each(|predecessor| extensions.set(PREDECESSOR_TAG, predecessor));
     path_hash.iter().for_each(|path_hash| extensions.set(PATH_HASH_TAG, path_hash));
-    let payload = encode(&(STREAM_VERSION | flags, operation, listing_changes, context, extensions));
-    transaction.publish(shard, payload, attachment);
+    encode(&(STREAM_VERSION | flags, operation, listing_changes, context, extensions))
 }
 
 /// The attachment of the version that `operation` replaces, if this site has written that version to this record.

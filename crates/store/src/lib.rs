@@ -37,7 +37,7 @@ pub use history::{
     HORIZON_DELAY, RetainedHistory, RetentionOwner, RowsAsOf, SiteHistory, create_retention_write,
     decode_retention_row, get_retention_range,
 };
-pub use merge::job::{JobAborted, JobStep};
+pub use merge::job::{JobAborted, JobCommit, JobStep};
 pub use merge::plan::{ComputePool, RemoteOperations};
 pub use options::StoreOptions;
 pub use pandofs_storage::RowState;

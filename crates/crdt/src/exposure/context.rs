@@ -6,12 +6,13 @@ use serde::{Deserialize, Serialize};
 use super::Parents;
 use crate::{DirectoryChange, DirectoryRecord, FileChange, FileRecord, Timestamp};
 
-/// It travels with each write, link, move and narrowing, and is not stored. Operations of formats 1 to 3 have none.
+/// It travels with each write, link, move, narrowing and report of an undone move, and is not stored. Operations of formats 1 to 3 have none.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct OperationContext {
     /// For each other site, the time through which its operations on the record had been merged.
     pub merged: VersionVector,
-    /// For a write: the directories in which the file had its links.
+    /// For a write: the directories in which the file had its links. For a placement: those of the popped placements, in
+    /// which another site can show the directory.
     pub parents: Parents,
     /// Whether the file had further links, which the write did not load.
     pub has_unloaded_links: bool,

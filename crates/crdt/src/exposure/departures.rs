@@ -13,7 +13,7 @@ use super::{OperationContext, Relocation};
 use crate::{Change, Inode, Operation, Timestamp};
 
 /// An operation that can change who reaches the contents of `directory`: a *departure*, after which it has another parent, or a
-/// *narrowing*, after which fewer users can search it.
+/// *narrowing*, after which fewer users can search it. The report of an undone move counts as a narrowing.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct PathChange {
     pub directory: Inode,
@@ -26,14 +26,21 @@ pub struct PathChange {
 
 impl PathChange {
     /// `context` is that of `operation`. Of the changes of directory attributes, only a narrowing has one.
-    pub fn from_operation(operation: &Operation, context: &OperationContext) -> Option<Self> {
-        let former_parent = match (&operation.change, operation.touched_parents) {
-            (Change::Directory(_), [Some(source), Some(_)]) => Some(source),
-            (Change::DirectoryAttributes(_), _) => None,
-            _ => return None,
+    pub fn list_from_operation(operation: &Operation, context: &OperationContext) -> impl Iterator<Item = Self> {
+        let (own_change, popped_parents) = match (&operation.change, operation.touched_parents) {
+            (Change::Directory(_), [Some(source), Some(_)]) => (Some(Some(source)), &context.parents[..]),
+            (Change::Directory(_), _) => (None, &context.parents[..]),
+            (Change::DirectoryAttributes(_) | Change::ReportUndoneMove { .. }, _) => (Some(None), &[][..]),
+            _ => (None, &[][..]),
         };
         let (directory, timestamp) = (operation.inode, operation.stamp.timestamp);
-        Some(Self { directory, former_parent, timestamp, context: Some(context.clone()) })
+        let former_parents = own_change.into_iter().chain(popped_parents.iter().copied().map(Some));
+        former_parents.map(move |former_parent| Self {
+            directory,
+            former_parent,
+            timestamp,
+            context: Some(context.clone()),
+        })
     }
 
     /// False if both were committed, because an earlier merge has compared them.

@@ -170,16 +170,9 @@ impl DirectoryRecord {
 
 impl Topology {
     /// The relocations of the directory `inode` by its popped placements.
-    pub(crate) fn list_pop_relocations(&self, inode: Inode) -> Vec<Relocation> {
+    pub fn list_pop_relocations(&self, inode: Inode) -> Vec<Relocation> {
         let Some(record) = self.is_popped(inode).then(|| self.get_record(inode)).flatten() else { return Vec::new() };
         let (remaining, popped) = record.placements.split_at(record.placements.len() - self.get_pop_count(inode));
         popped.iter().filter_map(|loser| Relocation::from_placements(inode, loser, remaining.last()?)).collect()
-    }
-
-    /// The relocation of the directory `inode` if a merge gives it the `effective` placement, which is popped now.
-    pub(crate) fn find_reactivation(&self, inode: Inode, effective: &Placement) -> Option<Relocation> {
-        let record = self.is_popped(inode).then(|| self.get_record(inode))??;
-        let (remaining, popped) = record.placements.split_at(record.placements.len() - self.get_pop_count(inode));
-        Relocation::from_placements(inode, remaining.last()?, effective).filter(|_| popped.contains(effective))
     }
 }

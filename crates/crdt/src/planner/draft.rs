@@ -88,7 +88,10 @@ impl<'a, 'v, V: View> Draft<'a, 'v, V> {
         match &change {
             Change::File(change) => self.load_file(inode)?.apply_change(stamp, change),
             Change::Directory(change) => self.load_directory(inode)?.apply_change(stamp.timestamp, change),
-            Change::DirectoryAttributes(_) | Change::UnionAccess(_) | Change::RestrictDirectory(_) => {}
+            Change::DirectoryAttributes(_)
+            | Change::UnionAccess(_)
+            | Change::RestrictDirectory(_)
+            | Change::ReportUndoneMove { .. } => {}
         }
         self.operations.push(Operation { inode, stamp, touched_parents, change });
         Ok(())

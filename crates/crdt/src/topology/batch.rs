@@ -106,8 +106,10 @@ pub struct MergeEffects {
     pub unions: Vec<UnionChange>,
     /// The moves that the merge discards, and possibly earlier ones of the directories that it changes.
     pub discarded_moves: Vec<DiscardedMove>,
-    /// Those by the placements that the merge pops or reactivates.
+    /// Those by the placements that the merge pops.
     pub relocations: Vec<Relocation>,
+    /// The directories that are popped after the merge, on a cycle that it changes.
+    pub popped: Vec<Inode>,
     /// The parent of each directory that the dependent records reach. Any other changed record is at its newest placement.
     pub parents: Vec<(Inode, Inode)>,
 }
@@ -127,6 +129,7 @@ pub struct MergeBatch {
     dependent_changes: TopologyChanges,
     discarded_moves: Vec<DiscardedMove>,
     relocations: Vec<Relocation>,
+    popped: Vec<Inode>,
     parents: Vec<(Inode, Inode)>,
 }
 
@@ -152,6 +155,7 @@ impl MergeBatch {
             dependent_changes: TopologyChanges::default(),
             discarded_moves: Vec::new(),
             relocations: Vec::new(),
+            popped: Vec::new(),
             parents: Vec::new(),
             updates,
         };
@@ -204,7 +208,6 @@ impl MergeBatch {
         topology: &mut Topology,
         visit_limit: usize,
     ) -> Option<&TopologyChanges> {
-        let mut placements = Vec::new();
         for evaluation_count in 1.. {
             let indexes = Vec::from_iter((0..self.updates.len()).filter(|&index| self.is_dependent(index)));
             let updates = indexes.into_iter().map(|index| &self.updates[index]);
@@ -213,8 +216,7 @@ impl MergeBatch {
                 self.discarded_moves = topology.list_batch_discarded_moves(&records, &changes);
                 let written = changes.written.iter().copied();
                 self.parents = written.clone().filter_map(|inode| Some((inode, topology.get_parent(inode)?))).collect();
-                placements =
-                    written.clone().filter_map(|inode| Some((inode, topology.get_placement(inode)?))).collect();
+                self.popped = written.clone().filter(|&inode| topology.is_popped(inode)).collect();
                 self.relocations = written.flat_map(|inode| topology.list_pop_relocations(inode)).collect();
                 let has_grown = self.mark_reached_records(topology, &changes);
                 self.dependent_changes = changes;
@@ -229,7 +231,6 @@ impl MergeBatch {
             }
         }
         self.relocations.retain(|each| !topology.list_pop_relocations(each.inode).contains(each));
-        self.relocations.extend(placements.iter().filter_map(|(inode, each)| topology.find_reactivation(*inode, each)));
         Some(&self.dependent_changes)
     }
 
@@ -256,8 +257,8 @@ impl MergeBatch {
         claims.sort_by_key(|change| change.get_claim().inode);
         states.extend(dependent_states);
         states.sort_by_key(|change| change.inode);
-        let (discarded_moves, relocations, parents) = (self.discarded_moves, self.relocations, self.parents);
-        (self.updates, MergeEffects { claims, states, unions, discarded_moves, relocations, parents })
+        let Self { updates, discarded_moves, relocations, popped, parents, .. } = self;
+        (updates, MergeEffects { claims, states, unions, discarded_moves, relocations, popped, parents })
     }
 
     /// Groups each directory with those of its parents that lack a token before or after the merge.

@@ -25,7 +25,10 @@ pub fn resolve_tree(operations: &[&Operation], site_names: &[String]) -> BTreeMa
         match change {
             Change::File(change) => files.entry(*inode).or_default().push((stamp.timestamp, change)),
             Change::Directory(change) => directories.entry(*inode).or_default().push((stamp.timestamp, change)),
-            Change::DirectoryAttributes(_) | Change::UnionAccess(_) | Change::RestrictDirectory(_) => {}
+            Change::DirectoryAttributes(_)
+            | Change::UnionAccess(_)
+            | Change::RestrictDirectory(_)
+            | Change::ReportUndoneMove { .. } => {}
         }
     }
     let mut items: Vec<Item> = files.into_iter().flat_map(|(inode, changes)| resolve_file(inode, changes)).collect();

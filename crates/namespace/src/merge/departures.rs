@@ -28,11 +28,7 @@ pub(super) async fn find_relocations(
     if changes.is_empty() && draft.list_relocations().next().is_none() {
         return Ok(Vec::new());
     }
-    let table = state.get_table(ShardId::TOPOLOGY);
-    while state.path_changes.borrow_mut().load_next_rows(&table) {
-        step.yield_if_slice_ended().await?;
-    }
-    state.topology.catch_up(step).await?;
+    load_indexes(state, step).await?;
     let mut departures = list_departures_below(state, step, draft, &changes).await?;
     departures.extend(changes.iter().filter(|change| change.former_parent.is_some()).cloned());
     let graph = build_graph(state, step, draft, departures, &changes).await?;
@@ -42,6 +38,15 @@ pub(super) async fn find_relocations(
         write_path_change(change, &mut |write| step.write(write));
     }
     step.run_computation(move || graph.list_relocations()).await
+}
+
+/// Applies the stored rows that the topology and the index of path changes lack.
+pub(super) async fn load_indexes(state: &NodeState, step: &mut JobStep) -> Result<(), JobAborted> {
+    let table = state.get_table(ShardId::TOPOLOGY);
+    while state.path_changes.borrow_mut().load_next_rows(&table) {
+        step.yield_if_slice_ended().await?;
+    }
+    state.topology.catch_up(step).await
 }
 
 /// The committed departures that can have raced one of `changes`.

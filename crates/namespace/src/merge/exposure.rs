@@ -25,6 +25,7 @@ use super::departures::find_relocations;
 use super::inherited_access::merge_inherited_access;
 use super::message::{Outbox, decode_messages};
 use super::topology::Draft;
+use super::undone_moves::check_undone_moves;
 use crate::application::NodeState;
 use crate::locks::get_header_lock;
 use crate::path_changes::write_path_change;
@@ -133,6 +134,7 @@ pub(super) struct ExposureCheck {
 impl ExposureCheck {
     /// Step 1.
     pub async fn start(state: &NodeState, step: &mut JobStep, draft: &mut Draft) -> Result<Self, JobAborted> {
+        check_undone_moves(state, step, draft).await?;
         let mut check = Self { relocations: draft.list_relocations().cloned().collect(), ..Self::default() };
         let mut narrowings = Vec::new();
         for (_, message) in decode_messages(mem::take(&mut step.messages)) {

@@ -83,7 +83,8 @@ impl DecodedCut {
     /// For a data shard. Operations of formats 1 to 3 have no context, and count as none.
     pub fn list_narrowings(&self) -> Vec<PathChange> {
         let find_change = |operation: &Operation| {
-            PathChange::from_operation(operation, self.contexts.get(&(operation.inode, operation.stamp.timestamp))?)
+            let context = self.contexts.get(&(operation.inode, operation.stamp.timestamp))?;
+            PathChange::list_from_operation(operation, context).next()
         };
         self.operations.iter().filter(|each| !matches!(each.change, Change::File(_))).filter_map(find_change).collect()
     }

@@ -9,7 +9,7 @@
 //! | 4 | take their partitions of such a member | records the split |
 //!
 //! A race that leaves an inode in another directory adds the work of [`exposure`] to these steps. Step 1 also looks for
-//! such races between different directories: see [`departures`].
+//! such races between different directories: see [`departures`] and [`undone_moves`].
 //!
 //! Step 1 keeps each header that it read locked, so no local call can invalidate a report, or delete a directory that
 //! is getting a file. The topology shard locks only the directories that it changes, and those on which its result depends.
@@ -27,6 +27,7 @@ mod inherited_access;
 mod message;
 mod move_log;
 mod topology;
+mod undone_moves;
 mod unions;
 
 use std::mem;

@@ -8,7 +8,7 @@ use std::mem;
 
 use pandofs_crdt::{
     Change, ClaimChange, DirectoryChange, DirectoryRecord, DirectoryState, Inode, MergeEffects, Operation,
-    PREFETCH_COUNT, PathChange, RecordUpdate, Relocation, Topology, UnionChange,
+    PREFETCH_COUNT, PathChange, RecordUpdate, Relocation, Timestamp, Topology, UnionChange,
 };
 use pandofs_runtime::codec::encode;
 use pandofs_runtime::{HashMap, HashSet, probe};
@@ -19,6 +19,7 @@ use super::evaluation::Evaluation;
 use super::exposure::OperationContexts;
 use super::message::{DecodedCut, Message, Outbox, decode_messages};
 use super::move_log::append_moves;
+use super::undone_moves::list_reports;
 use crate::application::NodeState;
 use crate::collection::directories::Collection;
 use crate::locks::get_directory_lock;
@@ -80,6 +81,10 @@ pub(super) struct Races {
     pub lost_moves: Vec<Relocation>,
     /// The departures, and the placements that have made another lose or have lost.
     pub path_changes: Vec<PathChange>,
+    /// The reports of undone moves, each with the parent in which its site shows the directory.
+    pub reports: Vec<(PathChange, Inode)>,
+    /// Step 1 finds them: see [`super::undone_moves`].
+    pub restorations: Vec<Relocation>,
 }
 
 impl Draft {
@@ -88,7 +93,22 @@ impl Draft {
     }
 
     pub fn list_relocations(&self) -> impl Iterator<Item = &Relocation> {
-        self.races.lost_moves.iter().chain(&self.effects.relocations)
+        self.races.lost_moves.iter().chain(&self.effects.relocations).chain(&self.races.restorations)
+    }
+
+    pub fn get_effects(&self) -> &MergeEffects {
+        &self.effects
+    }
+
+    /// Whether the record of `inode` has a placement by the operation at `timestamp`, once the draft is applied to `topology`.
+    pub fn has_placement(&self, topology: &Topology, inode: Inode, timestamp: Timestamp) -> bool {
+        let has_placement = |record: &DirectoryRecord| {
+            record.placements.iter().any(|each| each.timestamp.get_operation_timestamp() == timestamp)
+        };
+        match self.find_index(inode) {
+            Some(index) => has_placement(&self.updates[index].record),
+            None => topology.get_record(inode).as_ref().is_some_and(has_placement),
+        }
     }
 
     /// The parent of `inode` once the draft is applied to the committed `topology`.
@@ -152,7 +172,7 @@ pub(super) async fn apply_operations(state: &NodeState, step: &mut JobStep, plan
     let mut outbox = Outbox::with_headers(state, ShardId::TOPOLOGY, headers);
     let records = EncodedRecords::load(state, step, &inodes).await?;
     let apply = move || {
-        let mut races = Races::default();
+        let mut races = Races { reports: list_reports(&operations, &contexts), ..Races::default() };
         let updates = apply_changes(&records, &operations, &contexts, &mut races, &mut outbox);
         (Evaluation::new(updates), races, outbox)
     };
@@ -186,8 +206,13 @@ fn apply_changes(
             update.record.merge_change(inode, timestamp, change, context, &mut races.lost_moves);
             let create_race =
                 || PathChange { directory: inode, former_parent: None, timestamp, context: context.cloned() };
-            let departure = context.and_then(|context| PathChange::from_operation(operation, context));
-            races.path_changes.extend(departure.or_else(|| (races.lost_moves.len() > lost_count).then(create_race)));
+            let change_count = races.path_changes.len();
+            races
+                .path_changes
+                .extend(context.into_iter().flat_map(|each| PathChange::list_from_operation(operation, each)));
+            if races.path_changes.len() == change_count && races.lost_moves.len() > lost_count {
+                races.path_changes.push(create_race());
+            }
             if change.can_remove_last_token() {
                 outbox.add_announcement(update.inode);
             }

@@ -1,6 +1,6 @@
 //! What local transactions do for the [`Restrictions`] of merges.
 //!
-//! A merge publishes no operation. It leaves an `UnpublishedRestriction` row, which the leader of that shard turns into one.
+//! A merge publishes no restriction. It leaves an `UnpublishedRestriction` row, which the leader of that shard turns into one.
 
 use pandofs_crdt::{
     Change, FileChange, FileUpdate, Inode, Operation, OperationContext, PathChange, Plan, Restrictions, Stamp,
@@ -45,7 +45,7 @@ pub(super) fn repeat_file_restrictions(plan: &mut Plan, inode: Inode) {
 }
 
 impl Mutation<'_, '_> {
-    /// The context with which `operation`, which is part of `plan`, is published. Stores its [`PathChange`], if it is one.
+    /// The context with which `operation`, which is part of `plan`, is published. Stores its [`PathChange`]s.
     pub(super) fn record_operation_context(
         &mut self,
         operation: &Operation,
@@ -59,7 +59,7 @@ impl Mutation<'_, '_> {
             }
         }
         let context = self.create_operation_context(operation, plan);
-        if let Some(change) = context.as_ref().and_then(|context| PathChange::from_operation(operation, context)) {
+        for change in context.iter().flat_map(|context| PathChange::list_from_operation(operation, context)) {
             lock_path_change(self.transaction, change.directory, change.former_parent.is_some())?;
             write_path_change(&change, &mut |write| self.transaction.write(ShardId::TOPOLOGY, write));
         }
@@ -77,7 +77,13 @@ impl Mutation<'_, '_> {
             }
             Change::Directory(change) => {
                 let (_, record) = plan.directories.iter().find(|(inode, _)| *inode == operation.inode)?;
-                OperationContext::from_directory_change(timestamp, change, record, get_merged)
+                let mut context = OperationContext::from_directory_change(timestamp, change, record, get_merged)?;
+                // A popped directory gets no excerpt, so only the topology leader places one.
+                if self.shard == ShardId::TOPOLOGY {
+                    let relocations = self.state.topology.borrow().list_pop_relocations(operation.inode);
+                    context.parents.extend(relocations.into_iter().flat_map(|relocation| relocation.sources));
+                }
+                Some(context)
             }
             Change::DirectoryAttributes(_) => {
                 Some(OperationContext { merged: get_merged(), ..OperationContext::default() })

@@ -199,7 +199,7 @@ impl HeaderDelta {
     /// What `operation` changes in the home header of its own inode.
     pub fn from_operation(operation: &Operation) -> Option<Self> {
         let attributes = match &operation.change {
-            Change::File(_) | Change::Directory(_) => return None,
+            Change::File(_) | Change::Directory(_) | Change::ReportUndoneMove { .. } => return None,
             Change::DirectoryAttributes(update) => {
                 let mut attributes = Box::<DirectoryAttributes>::default();
                 attributes.apply_update(operation.stamp, update);

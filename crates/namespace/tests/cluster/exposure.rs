@@ -314,3 +314,69 @@ fn owner_who_could_not_enter_the_private_directory_loses_the_file_to_root() {
         assert_eq!(ownership, Ownership { uid: 0, gid: OWNER_UID, mode: 0o700 });
     });
 }
+
+/// Site 0 undoes the move of `d` out of `public/x`, and then runs `script`. Site 2 has run `third_script`, and merges the other two
+/// in one or two merges. It gets no restriction that results from its own calls.
+fn check_undone_move(setup: &str, third_script: &str, script: &str, expected: &str) {
+    for merges_in_between in [false, true] {
+        Simulation::run(1, async |simulation| {
+            let setup = format!("mkdir public/x; mkdir public/x/d; mkdir public/x/d/s; mkdir open/e;{setup}");
+            let scripts = ["mv open/e public/x/d/e", "mv public/x/d open/e/d", third_script];
+            let cluster = start_race(simulation, &setup, &scripts).await;
+            cluster.pull_operations(SiteId(0), &[SiteId(1)]).await;
+            if merges_in_between {
+                pull_from_all(&cluster, 2).await;
+            }
+            run_script(&cluster, 0, script).await;
+            assert_eq!(format_restricted_paths(&pull_from_all(&cluster, 2).await), expected, "{merges_in_between}");
+            merge_sites(&cluster).await;
+            assert_eq!(format_restricted_paths(&read_common_tree(&cluster).await), expected);
+        });
+    }
+}
+
+#[test]
+fn site_that_never_undoes_a_move_keeps_what_another_has_written_after_undoing_it_private() {
+    let (rename, write) = ("mv open/e open/g", "create public/x/d/f secret");
+    check_undone_move("", rename, &format!("chmod public/x 700; {write}"), "open/g=700 open/g/d=700 public/x=700");
+    check_undone_move("chmod public/x 700", rename, write, "open/g=700 open/g/d=700 public/x=700");
+    check_undone_move("", rename, write, "");
+}
+
+#[test]
+fn repeating_an_undone_move_out_of_a_private_directory_publishes_it() {
+    check_undone_move("chmod public/x 700", "", "mv public/x/d open/d", "public/x=700");
+}
+
+/// Site 1 has not merged the cycle, so its second call moves nothing out of a private directory there.
+#[test]
+fn later_call_of_the_site_whose_move_was_undone_publishes_nothing() {
+    for (script, expected) in [("mv open/e/d open/d", "open/d=700"), ("mv open/e/d/s open/s", "open/s=700")] {
+        for site_index in 0..3 {
+            Simulation::run(1, async |simulation| {
+                let setup = "mkdir private/d; mkdir private/d/s; mkdir open/e";
+                let cluster = start_race(simulation, setup, &["mv open/e private/d/e", "mv private/d open/e/d"]).await;
+                cluster.pull_operations(SiteId(0), &[SiteId(1)]).await;
+                run_script(&cluster, 1, script).await;
+                assert_eq!(format_restricted_paths(&pull_from_all(&cluster, site_index).await), expected);
+            });
+        }
+    }
+}
+
+/// Site 0 never undoes its move of `d`, because it merges the cycle together with site 1's next move of `d`.
+#[test]
+fn move_of_an_undone_directory_races_a_narrowing_of_the_undone_destination() {
+    for site_index in 0..3 {
+        Simulation::run(1, async |simulation| {
+            let cluster = start_race(simulation, "mkdir public/d; mkdir open/p", &[]).await;
+            run_script(&cluster, 1, "mv open/p public/d/p").await;
+            run_script(&cluster, 0, "mv public/d open/p/d").await;
+            cluster.pull_operations(SiteId(1), &[SiteId(0)]).await;
+            run_script(&cluster, 1, "mv public/d/p open/q; mv public/d open/d").await;
+            run_script(&cluster, 0, "chmod open/p 700").await;
+            let tree = pull_from_all(&cluster, site_index).await;
+            assert_eq!(format_restricted_paths(&tree), "open/d=700 open/q=700", "site {site_index}");
+        });
+    }
+}

@@ -5,6 +5,7 @@
 
 use std::collections::BTreeMap;
 use std::iter;
+use std::ops::Range;
 use std::time::Duration;
 
 use pandofs_fsck::check_cluster;
@@ -17,6 +18,7 @@ use crate::tree::{Node, Tree, read_common_tree, read_tree};
 use crate::{isolate_sites, merge_sites, start_cluster};
 
 type Audience = u16;
+type Barriers = BTreeMap<Inode, Audience>;
 
 const EVERYBODY: Audience = 0o11;
 const SITE_COUNT: usize = 3;
@@ -30,6 +32,11 @@ fn list_ancestors<'a>(tree: &'a Tree, path: &'a str) -> impl Iterator<Item = &'a
 
 fn compute_path_audience(tree: &Tree, path: &str) -> Audience {
     list_ancestors(tree, path).fold(EVERYBODY, |audience, node| audience & node.attributes.mode)
+}
+
+/// The ancestors of `path`, each with those who cannot search it.
+fn list_barriers(tree: &Tree, path: &str) -> Barriers {
+    list_ancestors(tree, path).map(|node| (node.attributes.inode, EVERYBODY & !node.attributes.mode)).collect()
 }
 
 /// Who can read the file, or search the directory, at `path`.
@@ -58,7 +65,6 @@ impl Event {
 }
 
 /// The call of `event` has shown `child` in `parent`.
-#[derive(Clone, Copy)]
 struct Edge {
     event: Event,
     child: Inode,
@@ -66,6 +72,8 @@ struct Edge {
     parent_mode: Audience,
     /// Those who could search all ancestors of `parent` there.
     path_audience: Audience,
+    /// Those of the ancestors of `parent` there.
+    barriers: Barriers,
 }
 
 /// The edges from the node at `path` to the root.
@@ -74,7 +82,14 @@ fn list_edges(tree: &Tree, path: &str, event: Event) -> Vec<Edge> {
         let (parent_path, _) = path.rsplit_once('/')?;
         let (child, parent) = (tree[path].attributes.inode, &tree[parent_path].attributes);
         let path_audience = compute_path_audience(tree, parent_path);
-        Some(Edge { event, child, parent: parent.inode, parent_mode: parent.mode, path_audience })
+        Some(Edge {
+            event,
+            child,
+            parent: parent.inode,
+            parent_mode: parent.mode,
+            path_audience,
+            barriers: list_barriers(tree, parent_path),
+        })
     };
     iter::successors(Some(path), |path| Some(path.rsplit_once('/')?.0)).filter_map(create_edge).collect()
 }
@@ -94,6 +109,9 @@ struct Opening {
     event: Event,
     directory: Inode,
     gained_path_audience: Audience,
+    /// The former ancestors that a move of `directory` has left.
+    removed_barriers: Barriers,
+    /// Without what a later `chmod` has withdrawn again.
     gained_mode: Audience,
 }
 
@@ -127,10 +145,22 @@ impl Oracle {
                 self.added_edges.extend(list_edges(after, path, event));
             }
             if let Some((old_path, old)) = old_nodes.next().filter(|_| node.content.is_none()) {
-                let gained_path_audience =
-                    compute_path_audience(after, path) & !compute_path_audience(before, old_path);
+                let (mut removed_barriers, remaining) = (list_barriers(before, old_path), list_barriers(after, path));
+                removed_barriers.retain(|ancestor, _| old.parent != node.parent && !remaining.contains_key(ancestor));
+                let removed = removed_barriers.values().fold(0, |audience, excluded| audience | excluded);
+                let gained_path_audience = compute_path_audience(after, path) & removed;
+                let earlier = self.openings.iter_mut().filter(|each| each.directory == inode);
+                for opening in earlier.filter(|each| event.has_observed(each.event)) {
+                    opening.gained_mode &= !(old.attributes.mode & !node.attributes.mode);
+                }
                 let gained_mode = node.attributes.mode & !old.attributes.mode;
-                self.openings.push(Opening { event, directory: inode, gained_path_audience, gained_mode });
+                self.openings.push(Opening {
+                    event,
+                    directory: inode,
+                    gained_path_audience,
+                    removed_barriers,
+                    gained_mode,
+                });
             }
         }
         self.openings.retain(|opening| opening.gained_path_audience | opening.gained_mode != 0);
@@ -147,10 +177,16 @@ impl Oracle {
                 let is_applicable =
                     |each: &&Opening| each.directory == edge.parent && !edge.event.has_observed(each.event);
                 let mut path_audience = edge.path_audience | previous.get(&edge.parent).copied().unwrap_or(0);
-                let mut mode = edge.parent_mode;
+                let mode = edge.parent_mode | self.compute_gained_mode(edge.parent, edge);
                 for opening in self.openings.iter().filter(is_applicable) {
-                    path_audience |= opening.gained_path_audience;
-                    mode |= opening.gained_mode;
+                    // A move removes only the barriers that its own site has shown above the directory.
+                    let find_remaining = |(ancestor, excluded): (&Inode, &Audience)| {
+                        excluded
+                            & !opening.removed_barriers.get(ancestor).unwrap_or(&0)
+                            & !self.compute_gained_mode(*ancestor, edge)
+                    };
+                    let excluded = edge.barriers.iter().map(find_remaining).fold(0, |left, right| left | right);
+                    path_audience |= opening.gained_path_audience & !excluded;
                 }
                 *audiences.entry(edge.child).or_default() |=
                     path_audience & mode & !(edge.path_audience & edge.parent_mode);
@@ -159,6 +195,13 @@ impl Oracle {
                 return audiences.get(&written.file).copied().unwrap_or(0);
             }
         }
+    }
+
+    /// What the calls that `edge` has not observed have added to the mode of `directory`.
+    fn compute_gained_mode(&self, directory: Inode, edge: &Edge) -> Audience {
+        let openings =
+            self.openings.iter().filter(|each| each.directory == directory && !edge.event.has_observed(each.event));
+        openings.fold(0, |mode, opening| mode | opening.gained_mode)
     }
 
     fn check_tree(&mut self, tree: &Tree) {
@@ -173,8 +216,21 @@ impl Oracle {
     }
 }
 
+#[derive(Clone, Copy, PartialEq)]
+enum Workload {
+    AllCalls,
+    /// Most calls move a directory, so that many moves are undone and restored.
+    DirectoryMoves,
+}
+
 /// The first steps create the directories and files on which later ones race.
-async fn run_random_call(simulation: &Simulation, session: &Session, tree: &Tree, step: usize) -> Result<(), Error> {
+async fn run_random_call(
+    simulation: &Simulation,
+    session: &Session,
+    tree: &Tree,
+    step: usize,
+    workload: Workload,
+) -> Result<(), Error> {
     let generate_below = |limit: usize| simulation.generate_random_below(limit as u64) as usize;
     let choose_node = |is_file: bool| {
         let nodes = Vec::from_iter(tree.iter().filter(|(_, node)| node.content.is_some() == is_file));
@@ -187,6 +243,7 @@ async fn run_random_call(simulation: &Simulation, session: &Session, tree: &Tree
         0..6 => 0,
         6..9 => 1,
         9..SETUP_STEP_COUNT => 4,
+        _ if workload == Workload::DirectoryMoves => [1, 1, 6, 21, 23, 23, 23, 23, 23, 23][generate_below(10)],
         _ => generate_below(28),
     };
     let (path, node) = choose_node((4..20).contains(&choice))?;
@@ -217,7 +274,7 @@ async fn run_random_call(simulation: &Simulation, session: &Session, tree: &Tree
     result
 }
 
-async fn run_history(simulation: &Simulation, split_threshold: u64) -> usize {
+async fn run_history(simulation: &Simulation, split_threshold: u64, workload: Workload) -> usize {
     let cluster = start_cluster(simulation, SITE_COUNT, split_threshold).await;
     let sessions = Vec::from_iter((0..SITE_COUNT as u16).map(|site| Session::open_as(&cluster, site, 1001, true)));
     let mut oracle = Oracle::default();
@@ -237,7 +294,10 @@ async fn run_history(simulation: &Simulation, split_threshold: u64) -> usize {
             oracle.check_tree(&pull_from_all(&cluster, site as u16).await);
         } else {
             let before = read_tree(&sessions[site]).await;
-            assert_ne!(run_random_call(simulation, &sessions[site], &before, step).await, Err(Error::Inconsistent));
+            assert_ne!(
+                run_random_call(simulation, &sessions[site], &before, step, workload).await,
+                Err(Error::Inconsistent)
+            );
             oracle.record_call(site, step, &before, &read_tree(&sessions[site]).await);
         }
     }
@@ -247,11 +307,20 @@ async fn run_history(simulation: &Simulation, split_threshold: u64) -> usize {
     oracle.private_check_count
 }
 
-#[test]
-fn no_merge_widens_the_audience_of_content() {
+fn check_histories(workload: Workload, seeds: Range<u64>) {
     let run_seed = |seed: u64| {
         println!("seed {seed}");
-        Simulation::run(seed, async |simulation| run_history(simulation, [4000, 1][seed as usize % 2]).await)
+        Simulation::run(seed, async |simulation| run_history(simulation, [4000, 1][seed as usize % 2], workload).await)
     };
-    assert!(select_seeds(0..12).map(run_seed).sum::<usize>() > 0, "no history had private content");
+    assert!(select_seeds(seeds).map(run_seed).sum::<usize>() > 0, "no history had private content");
+}
+
+#[test]
+fn no_merge_widens_the_audience_of_content() {
+    check_histories(Workload::AllCalls, 0..12);
+}
+
+#[test]
+fn no_undone_or_restored_move_widens_the_audience_of_content() {
+    check_histories(Workload::DirectoryMoves, 0..8);
 }

@@ -26,7 +26,7 @@ use crate::shard::leader::Leader;
 use crate::transaction::table::Token;
 
 use crate::flow_control::time_slice::TimeSlice;
-use crate::{JobKind, JobWorker, LockId, LockMode, StoreError, Write, WriteBatch};
+use crate::{JobKind, JobWorker, LockId, LockMode, StoreError, VersionVector, Write, WriteBatch};
 
 const CALLS_PER_CLOCK_READ: u32 = 16;
 /// The least and the greatest number of rows that one thread reads between two checks of their size.
@@ -61,6 +61,18 @@ impl From<StoreError> for StepError {
         Self::Aborted
     }
 }
+
+/// What a job adds to its commit on the topology shard: see [`JobStep::set_commit_hook`].
+pub struct JobCommit<'a> {
+    pub timestamp: u64,
+    /// What the site has merged once the job has committed.
+    pub merged: &'a VersionVector,
+    pub writes: &'a mut WriteBatch,
+    /// The payloads of operations to publish. Each follows the cut, and precedes every call that sees the job's effects.
+    pub operations: Vec<Bytes>,
+}
+
+type CommitHook = Box<dyn FnOnce(&mut JobCommit<'_>)>;
 
 /// The input and output of one step on one shard.
 pub struct JobStep {
@@ -260,6 +272,12 @@ impl JobStep {
         self.writes.append(writes);
     }
 
+    /// Runs `hook` when the job has its commit timestamp. Only the topology shard has one, and only one for each job.
+    pub fn set_commit_hook(&mut self, hook: impl FnOnce(&mut JobCommit<'_>) + 'static) -> Result<(), JobAborted> {
+        assert_eq!(self.leader.shard, ShardId::TOPOLOGY, "only the coordinator's shard can have a commit hook");
+        self.leader.update_job(self.id, |state| state.commit_hook = Some(Box::new(hook))).map_err(|_| JobAborted)
+    }
+
     /// Delivers `message` to the next step on `shard`, which may be this shard. Send one batch per shard.
     pub fn send(&mut self, shard: ShardId, message: Bytes) {
         self.outbound.push((shard, message));
@@ -377,6 +395,7 @@ pub(crate) struct JobState {
     written_bytes: usize,
     is_offloaded: bool,
     worker: Option<Box<dyn JobWorker>>,
+    pub(super) commit_hook: Option<CommitHook>,
     pub(super) staged_part_count: u32,
     /// The first this many locks of the job are staged.
     pub staged_lock_count: usize,

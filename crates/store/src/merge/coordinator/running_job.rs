@@ -5,7 +5,6 @@ use std::pin::pin;
 use std::rc::Rc;
 use std::time::Duration;
 
-use bytes::Bytes;
 use futures_util::FutureExt;
 use futures_util::future::{Either, join, join_all, select};
 use pandofs_runtime::codec::encode;
@@ -19,7 +18,7 @@ use super::recovery::PointChanges;
 use crate::history::catalog::SnapshotEvent;
 use crate::merge::Merges;
 use crate::merge::delivery::Batch;
-use crate::merge::job::{JobDescription, JobTotals, Round, StepError, StepReply, StepRequest};
+use crate::merge::job::{JobCommit, JobDescription, JobTotals, Round, StepError, StepReply, StepRequest};
 use crate::merge::poll::{CoordinatorReply, CoordinatorRequest};
 use crate::replication::log::Item;
 use crate::shard::command::{Effects, TransactionId};
@@ -263,17 +262,22 @@ impl RunningJob {
         let Ok(JobTotals { call_counts, .. }) = &self.result else { return Err(StoreError::Aborted) };
         // A cut without operations adds no dependency, and a record of it would keep the sites merging for ever.
         let needs_record = is_marker || call_counts.get_maximum() > 0;
-        let items = if needs_record { Item::encode_merge_record(timestamp, merged, is_marker) } else { Bytes::new() };
-        let items = match &self.published_event {
-            Some(event) => [items, event.encode_item(timestamp, merged)].concat().into(),
-            None => items,
-        };
+        let mut items = Vec::new();
+        items.extend(needs_record.then(|| Item::encode_merge_record(timestamp, merged, is_marker)).iter().flatten());
+        items.extend(self.published_event.as_ref().map(|event| event.encode_item(timestamp, merged)).iter().flatten());
         let mut state = self.state.clone();
         let mut writes = self.point_changes.create_writes(&self.merges.shards, &mut state, call_counts, timestamp);
         writes.push(Write::Put { key: MERGE_STATE_KEY, value: &encode(&state) });
+        if let Some(hook) = self.leader.update_job(self.description.id, |state| state.commit_hook.take())? {
+            let mut commit = JobCommit { timestamp, merged, writes: &mut writes, operations: Vec::new() };
+            hook(&mut commit);
+            for payload in commit.operations {
+                Item { timestamp, is_merge_record: false, payload, attachment: None }.encode(&mut items);
+            }
+        }
         let mut branches: Vec<_> =
             self.tokens.iter().map(|(&shard, &token)| (shard, token, Effects::default())).collect();
-        branches[ShardId::TOPOLOGY.to_index()].2 = Effects { writes, items, ..Effects::default() };
+        branches[ShardId::TOPOLOGY.to_index()].2 = Effects { writes, items: items.into(), ..Effects::default() };
         let (transactions, runtime) = (&self.merges.transactions, &self.leader.runtime);
         let start = runtime.get_monotonic_time();
         let proposal = transactions.prepare_branches(self.description.id, timestamp, branches).await?;

@@ -71,6 +71,31 @@ A mount keeps writes for up to 5 s. If a remote move of their file arrives meanw
 (`unsaved_private_write_stays_private`). The merge now treats a delegation that is not idle as a racing write. An idle one does not count, or a deliberate `mv` just after
 `close` and `sync` would be restricted. Only the writer's site can find this race, so each write of a restricted file repeats the restriction in its own transaction.
 
+## A move that is undone and then restored
+
+The parent of a popped directory depends on all records of its cycle. So one site can show `d` in `x`, and write there, while another has the same
+record of `d`, and shows it elsewhere, because it also has a move that breaks the cycle. To that site the writer has observed the move of `d`, so it found no
+race (`restored_move_keeps_private_write`). The case makes `x` private after the undoing. Working through it gave four more leaks of one cause:
+
+- `x` was private all along, so there is no narrowing at all.
+- The site whose move was undone moves `d` again before it has the cycle. No site restricted `d`, so this leak was permanent.
+- That site moves a subdirectory out of `d`.
+- A site moves an undone directory, while the mover's site makes the undone destination private, and then merges the cycle and that move together.
+
+| Option | Result |
+|---|---|
+| A narrowing omits the undone moves below it from its context | Not built. It covers none of the four |
+| A site reports an undone move before its next narrowing | Not built. A write needs no narrowing, and would overtake the report |
+| Each site looks for the cycles that any subset of the moves could form | Not built. Retracted placements hide some, and sequential moves would count too |
+| The merge pins what it pops, so that no move is restored | Not built. It changes the move rule, and makes the tree depend on when sites merge |
+| The merge that pops a directory publishes its parent, in its own transaction | Chosen. Only a merge that changes a cycle pays for it |
+
+`namespace/src/merge/undone_moves.rs` has the rule. A report changes no record, so the tree is the same with and without it, and restrictions spread as
+before. Merges had published nothing but their merge record. The report has the same timestamp, so no cut has a later write without it. That timestamp
+exists only at the commit, hence `JobStep::set_commit_hook`. One from step 1 would be too early: a site that has merged through it can still lack the merge.
+
+The last of the four needs no report. A move or pin of a popped directory names the popped destinations in its context, and is a departure from each.
+
 ## Checks
 
 `exposure_histories.rs` computes who can read each content from paths and modes alone, after every call and merge of a random history.
@@ -86,6 +111,10 @@ The reviewer's first version asked that one site had given the user access all t
 mode 750 out of a private one, while another ran `chmod 755` on it. Each call removes one barrier on purpose, and both orders give that result on a local
 disk, so the oracle now adds openings up. That version passed seeds 0 to 11 and 100 to 169.
 
+A later review kept that sum, and removed two excuses that the rule does not give. A move out of one private directory had also excused what another
+site wrote after moving the directory into a different one. And a `chmod 755` had counted for ever, although a `chmod 700` had followed it. A second
+workload consists mostly of directory moves.
+
 A wrong guess cost some time: the first tests showed no restriction at two of three sites. The test helper had waited 4 s for a merge, and
 a stream whose request a partition has dropped continues only after 10 s.
 
@@ -96,7 +125,6 @@ a stream whose request a partition has dropped continues only after 10 s.
 - A writer of a file with over eight links names only the first link's directory. If that is private, a racing `ln` restricts the file
   although another link is public.
 - Operations of formats 1 to 3 have no context, so a backlog from before the upgrade is checked only for lost and undone moves.
-- **A move that is undone and then restored** (`restored_move_keeps_private_write`). Each site that has shown the move undone restricts the directory when it is restored.
-  But the site whose move breaks the cycle never undoes it. To that site, a later narrowing of the former parent has observed the departure, so it finds no race, and shows
-  the content until the other site's restriction arrives. There are two ways to close it, and neither was built. A site that undoes a move could publish that before its next
-  narrowing, which needs a new operation. Or a narrowing could omit from its context the moves that are undone below it, which needs an index of those on the topology shard.
+- A move that a site has undone before its upgrade has no report. That site restricts the directory when the move is restored, and the others follow.
+- A deliberate move out of a private directory is restricted if it races the report of an undone move above it. So is an undone directory
+  that a site merges together with its restoration and a later deliberate move. Both err on the safe side.

@@ -65,6 +65,7 @@ pub const PROBES: &[(&str, u64)] = &[
     ("namespace.purge_deferred", 200),
     ("namespace.predecessor_received", 20_000),
     ("namespace.record_bytes_accessed", 200),
+    ("namespace.reported_move_restored", 5000),
     ("namespace.revival_followed", 200),
     ("namespace.revived_member_split", 2000),
     ("namespace.successor_stored", 200),

@@ -49,6 +49,7 @@ describe the code as it was when they were written. [The manual](../README.md#do
 - [Retirement from history](retirement-from-history.md)
 - [Named snapshots](snapshots.md)
 - [Clones and tags](clones-and-tags.md)
+- [Filesets, quotas and the writing site](filesets.md)
 
 ## Open files and the mount
 

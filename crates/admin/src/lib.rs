@@ -1,8 +1,10 @@
-//! Procedures that span many files, built on the client library: the recovery after a site's loss, snapshots, clones and tags.
+//! Procedures that span many files, built on the client library: the recovery after a site's loss, snapshots, clones, tags,
+//! and the handover of a fileset.
 
 mod admin_client;
 mod recovery;
 mod snapshots;
+mod writer;
 
 pub use admin_client::AdminClient;
 pub use recovery::{EarlierVersion, IncompleteFile, LostAndFound, LostFile, RecoveryError, recover_lost_files};
@@ -10,3 +12,4 @@ pub use snapshots::{
     ChangeKind, CopyReport, SnapshotContent, SnapshotFile, Tag, TagError, TagRecord, TreeChange, TreeFile,
     is_valid_tag_name,
 };
+pub use writer::{PolicyError, WriterChange};

@@ -33,15 +33,16 @@ pub use client::{Client, ThreadId};
 pub use error::Error;
 pub use handle_leases::DirectoryLease;
 pub use namespace::conflicts::Conflict;
+pub use namespace::filesets::FilesetSummary;
 pub use namespace::listing::Listing;
 pub use open_file::{File, OpenOptions};
 pub use pandofs_chunks::{ChunkError, ChunkRun, Snapshot};
 pub use pandofs_protocol::cache::{get_access_key, get_inode_key, get_name_key, get_owner_key};
 pub use pandofs_protocol::{
     AccessMask, AttributeChanges, Attributes, BlockingHolder, Capabilities, Capability, ChangeToken, ConflictKind,
-    Credentials, DirectoryEntry, Error as NamespaceError, FileKind, FileLock, FileTime, HolderId, Inode, LockOwner,
-    LockRange, MappedIds, NameHash, PathComponent, Rename, Statistics, TimeUpdate, VersionId, XattrMode,
-    is_directory_inode, limits, mode_bits,
+    Credentials, DirectoryEntry, Error as NamespaceError, FileKind, FileLock, FileTime, FilesetId, FilesetUsage,
+    HolderId, Inode, LockOwner, LockRange, MappedIds, NameHash, PathComponent, Policy, PolicySetting, Quota, Rename,
+    Statistics, TimeUpdate, Usage, UsageReport, VersionId, Writer, XattrMode, is_directory_inode, limits, mode_bits,
 };
 pub use pandofs_transport::{DEFAULT_CALL_TIMEOUT, HARD_CALL_TIMEOUT};
 pub use pandofs_types::LeaseKey;

@@ -5,7 +5,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::access::IdUpdate;
 use crate::{
-    AccessRegister, AssignmentId, AssignmentKind, DirectoryMtime, Inode, ObservedOwnership, Ownership, Timestamp,
+    AccessRegister, AssignmentId, AssignmentKind, DirectoryMtime, FilesetId, Inode, ObservedOwnership, Ownership,
+    Timestamp,
 };
 
 const NANOSECONDS_PER_SECOND: u64 = 1_000_000_000;
@@ -108,6 +109,8 @@ pub struct AttributeUpdate {
     pub mtime_anchor: u32,
     /// Names and values. `None` removes the extended attribute.
     pub xattrs: Vec<(Bytes, Option<Bytes>)>,
+    /// Only in the first update of a directory. See [`Operation::get_new_fileset`](crate::Operation::get_new_fileset).
+    pub fileset: FilesetId,
 }
 
 impl AttributeUpdate {
@@ -169,13 +172,13 @@ impl From<StoredUpdate> for AttributeUpdate {
             StoredMtime::Assigned(time) => (Some(time), 0),
             StoredMtime::Anchored(time, anchor) => (Some(time), anchor),
         };
-        Self { ownership, observed_ownership, atime, mtime, mtime_anchor, xattrs }
+        Self { ownership, observed_ownership, atime, mtime, mtime_anchor, xattrs, fileset: FilesetId::ROOT }
     }
 }
 
 impl From<AttributeUpdate> for StoredUpdate {
     fn from(
-        AttributeUpdate { ownership, observed_ownership, atime, mtime, mtime_anchor, xattrs }: AttributeUpdate,
+        AttributeUpdate { ownership, observed_ownership, atime, mtime, mtime_anchor, xattrs, fileset: _ }: AttributeUpdate,
     ) -> Self {
         let ownership = match (ownership, observed_ownership) {
             (None, _) => StoredOwnership::Unchanged,

@@ -80,7 +80,8 @@ impl Placement {
     /// an owner in its class stays with the others of that owner.
     pub(crate) fn accepts_class(&self, class: AccessClass) -> bool {
         let keeps_owner = |each: Creation| each.changed_class.is_none() && each.class.has_same_owner(class);
-        self.timestamp.pin.is_none_or(|(depth, _)| depth == 0) && self.creation.is_some_and(|each| !keeps_owner(each))
+        self.timestamp.pin.is_none_or(|(depth, _)| depth == 0)
+            && self.creation.is_some_and(|each| !keeps_owner(each) && !each.class.is_fileset())
     }
 }
 

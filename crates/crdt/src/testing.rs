@@ -30,6 +30,9 @@ pub enum Command {
         path: String,
         mode: u16,
     },
+    MakeFileset {
+        path: String,
+    },
     Create {
         path: String,
         content: String,
@@ -114,6 +117,7 @@ pub fn parse_command(text: &str) -> Result<Command, String> {
             let mode = u16::from_str_radix(mode, 8).map_err(|_| format!("mode {mode:?} is not an octal number"))?;
             Command::MakeDirectory { path: path.into(), mode }
         }
+        ["fileset", path] => Command::MakeFileset { path: path.into() },
         ["pull", ref sites @ ..] => {
             Command::Pull { site_indexes: sites.iter().copied().map(parse_site).collect::<Result<_, _>>()? }
         }

@@ -15,6 +15,7 @@ use crate::SiteReport;
 use crate::compare::compare_entries;
 use crate::derived::{check_derived_state, list_split_directories};
 use crate::digest::{compute_file_fingerprint, compute_tree_digest};
+use crate::filesets::check_filesets;
 use crate::overflow::OverflowRows;
 use crate::report::{Violations, report};
 use crate::resolve::{Claim, assign_names, resolve_access, resolve_directories, resolve_file};
@@ -91,6 +92,7 @@ impl SiteChecker {
         let (states, unions) = resolve_directories(&tables, &mut claims, &mut violations);
         compare_entries(&tables.entries, assign_names(claims, &layout), &mut violations);
         check_derived_state(&tables, &states, &layout, &mut violations);
+        check_filesets(&tables, &layout, &mut violations);
         check_unions(&tables, &unions, shards, &mut violations);
         SiteReport {
             entry_count: Some(tables.entries.len() as u64),
@@ -168,6 +170,12 @@ impl SiteChecker {
             RowKey::UnionScan(inode) => drop(tables.union_scans.insert((shard, inode))),
             RowKey::Split(inode) => tables.split_markers.entry(inode).or_default().push(shard),
             RowKey::Directory(inode) => self.add_directory(inode, decode(value)?),
+            RowKey::Usage { fileset, uid } => {
+                tables.usage.entry((shard, fileset, uid)).or_default().stored = decode(value)?
+            }
+            RowKey::Policy { fileset, register_id } => {
+                tables.policies.entry(shard).or_default().insert((fileset, register_id), decode(value)?);
+            }
             RowKey::Counts => tables.counts.entry(shard).or_default().stored = decode(value)?,
             RowKey::Expiry { changed_at, .. } => {
                 self.expiries
@@ -234,8 +242,11 @@ impl SiteChecker {
                 let alias = (shard, RowKey::Alias(file.inode).encode().into(), encode(&inode).into());
                 self.tables.index_rows.expected.insert(alias);
             }
+            let (fileset, uid) = (record.get_fileset(), record.attributes.ownership.get_value().uid);
+            self.tables.usage.entry((shard, fileset, uid)).or_default().expected +=
+                pandofs_protocol::Usage::from_file_size(file.version.content.size);
             let fingerprint = compute_file_fingerprint(record, file.version);
-            self.tables.files.push(File { inode: file.inode, link_count: file.link_count, fingerprint });
+            self.tables.files.push(File { inode: file.inode, link_count: file.link_count, fileset, fingerprint });
         }
     }
 

@@ -1,5 +1,5 @@
 //! The digest of everything that all sites must agree on: names, types, inode numbers, sizes, link counts, modes,
-//! owners, mtimes, device numbers, manifests and symlink targets. It does not depend on shards or splits.
+//! owners, mtimes, device numbers, manifests, symlink targets and the policies of filesets. It does not depend on shards or splits.
 
 use blake3::Hasher;
 use pandofs_crdt::{AccessRegister, DirectoryMtime, FileRecord, Inode, Version};
@@ -40,6 +40,7 @@ fn compute_directory_fingerprint(tables: &Tables, directory: Inode) -> Fingerpri
 
 pub fn compute_tree_digest(tables: &Tables) -> String {
     let (mut hasher, mut buffer) = (Hasher::new(), compute_directory_fingerprint(tables, Inode::ROOT).to_vec());
+    tables.policies.values().take(1).for_each(|registers| buffer.extend(compute_fingerprint(registers)));
     for entry in &tables.entries {
         let (link_count, fingerprint) = match entry.is_directory() {
             true => (0, compute_directory_fingerprint(tables, entry.inode)),

@@ -15,6 +15,7 @@ mod checker;
 mod compare;
 mod derived;
 mod digest;
+mod filesets;
 mod online;
 mod overflow;
 mod report;

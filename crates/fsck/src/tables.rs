@@ -1,5 +1,8 @@
 //! What the checks keep of a site's rows: a fixed-size summary of each file, without its content.
 
+use pandofs_namespace::rows::PolicyRegister;
+use pandofs_protocol::{FilesetId, Usage};
+use std::collections::BTreeMap;
 use std::collections::BTreeSet;
 use std::fmt;
 use std::hash::BuildHasher;
@@ -35,6 +38,10 @@ pub struct Tables {
     /// The conflict, access race, alias and inactive rows.
     pub index_rows: Pair<BTreeSet<RawRow>>,
     pub counts: HashMap<ShardId, Pair<Counts>>,
+    /// By shard, fileset and owner.
+    pub usage: BTreeMap<(ShardId, FilesetId, u32), Pair<Usage>>,
+    /// The values of the `Policy` rows of each shard, by fileset and register id.
+    pub policies: BTreeMap<ShardId, BTreeMap<(FilesetId, u64), PolicyRegister>>,
 }
 
 /// Derived state as it is stored, and as it follows from other rows.
@@ -60,6 +67,7 @@ pub struct Entry {
 pub struct File {
     pub inode: Inode,
     pub link_count: u32,
+    pub fileset: FilesetId,
     pub fingerprint: Fingerprint,
 }
 

@@ -28,6 +28,7 @@ use serde::{Deserialize, Serialize};
 use crate::context::Context;
 use crate::directories::OpenDirectory;
 use crate::errno::Failure;
+use crate::filesets::{FilesetRequest, FilesetResult};
 use crate::{SnapshotCommand, SnapshotFailure, SnapshotOutput, TagRequest};
 
 /// An `ioctl` number has 14 bits for the size of its argument.
@@ -52,6 +53,7 @@ enum Command {
     CloneTree { source: Vec<Bytes>, target: Vec<Bytes> },
     Snapshot(SnapshotCommand),
     Tag(TagRequest),
+    Fileset(FilesetRequest),
 }
 
 /// A file whose data the mount's site does not hold in full.
@@ -147,6 +149,10 @@ impl MountControl {
         self.run_command(&Command::Tag(request))
     }
 
+    pub fn run_fileset_request(&self, request: FilesetRequest) -> io::Result<FilesetResult> {
+        self.run_command(&Command::Fileset(request))
+    }
+
     pub fn run_snapshot_command(
         &self,
         command: SnapshotCommand,
@@ -223,6 +229,7 @@ impl Context {
                 encode(&Box::pin(self.clone_tree(directory?.inode, &source, &target)).await)
             }
             Command::Tag(request) => encode(&Box::pin(self.run_tag_request(directory?.inode, request)).await),
+            Command::Fileset(request) => encode(&Box::pin(self.serve_fileset_request(directory?.inode, request)).await),
             Command::ListIncompleteFiles => encode(&self.list_incomplete_files(directory?.inode).await?),
             Command::OpenLastCompleteVersion { name } => {
                 encode(&self.open_last_complete_version(directory?, &name).await?)

@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::context::Context;
 
-const READ_ONLY_MESSAGE: &str = "the mount is read-only";
+pub(crate) const READ_ONLY_MESSAGE: &str = "the mount is read-only";
 
 #[derive(Serialize, Deserialize)]
 pub enum TagRequest {
@@ -52,8 +52,8 @@ impl Context {
         Ok(vec![tag])
     }
 
-    /// `change` continues if the command is interrupted, so that it leaves no incomplete tree.
-    async fn run_to_end(&self, change: impl Future<Output = Result<Tag, TagError>> + 'static) -> Result<Tag, TagError> {
+    /// `change` continues if the command is interrupted, so that it leaves no incomplete state.
+    pub(crate) async fn run_to_end<T: Clone + 'static>(&self, change: impl Future<Output = T> + 'static) -> T {
         let change = change.boxed_local().shared();
         self.client.get_runtime().spawn(change.clone().map(drop));
         change.await

@@ -18,6 +18,7 @@ mod credentials;
 mod directories;
 mod entries;
 mod errno;
+mod filesets;
 mod filesystem;
 mod handles;
 mod inode_numbers;
@@ -53,6 +54,7 @@ mod xattrs;
 
 pub use control::{IncompleteEntry, LastCompleteVersion, MountControl, ReplicationError, SubtreeConflicts};
 pub use copies::TagRequest;
+pub use filesets::{FilesetFailure, FilesetRequest};
 pub use kernel_cache::run_watchdog_if_requested;
 pub use mount::{MountFlags, serve_mount};
 pub use snapshots::{SnapshotCommand, SnapshotFailure, SnapshotOutput};

@@ -11,6 +11,7 @@ use prometheus_client::metrics::MetricType::{self, Counter, Gauge};
 use prometheus_client::registry::Registry;
 
 use crate::conflicts::ConflictSummary;
+use crate::filesets::{FilesetReport, UsageReport};
 use crate::{ClusterReport, LagReport, NodeReport, NodeState, SiteReport};
 
 pub(crate) const CONTENT_TYPE: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
@@ -98,11 +99,23 @@ fn get_peer_flag(names: &Option<Vec<String>>, lag: &LagReport) -> Option<f64> {
     Some(names.as_ref()?.contains(&lag.to).into())
 }
 
+type UsageGauge = (&'static str, &'static str, fn(&UsageReport) -> Option<u64>);
+
+/// Each is exported with the prefix `fileset_`, and with `fileset_user_`.
+const USAGE_GAUGES: [UsageGauge; 4] = [
+    ("bytes", "The sum of the file sizes", |usage| Some(usage.bytes)),
+    ("files", "Inodes other than directories", |usage| Some(usage.file_count)),
+    ("quota_bytes", "The limit of the sum of the file sizes", |usage| usage.quota_bytes),
+    ("quota_files", "The limit of the number of files", |usage| usage.quota_files),
+];
+
 #[derive(Debug)]
 pub(crate) struct Metrics {
     pub report: Arc<ClusterReport>,
     /// By site name.
     pub conflicts: BTreeMap<String, Arc<ConflictSummary>>,
+    /// By site name.
+    pub filesets: BTreeMap<String, Arc<Vec<FilesetReport>>>,
 }
 
 impl Metrics {
@@ -131,7 +144,29 @@ impl Metrics {
         let series = self.conflicts.iter().flat_map(|(site, summary)| {
             summary.counts.iter().map(move |(kind, count)| ([("site", &**site), ("kind", *kind)], Some(*count as f64)))
         });
-        encode_family(encoder, Gauge, "conflicts", "Unresolved conflicts", series)
+        encode_family(encoder, Gauge, "conflicts", "Unresolved conflicts", series)?;
+        self.encode_filesets(encoder)
+    }
+
+    fn encode_filesets(&self, encoder: &mut DescriptorEncoder) -> fmt::Result {
+        let (mut totals, mut users) = (Vec::new(), Vec::new());
+        for (site, reports) in &self.filesets {
+            for FilesetReport { path, usage, users: user_reports, .. } in reports.iter() {
+                let labels = [("site", site.as_str()), ("fileset", path.as_deref().unwrap_or_default())];
+                totals.push((labels, usage));
+                users.extend(user_reports.iter().map(|user| (labels, user.uid.to_string(), &user.usage)));
+            }
+        }
+        for (name, help, get_value) in USAGE_GAUGES {
+            let get_sample = |usage| get_value(usage).map(|value| value as f64);
+            let series = totals.iter().map(|&(labels, usage)| (labels, get_sample(usage)));
+            encode_family(encoder, Gauge, &format!("fileset_{name}"), help, series)?;
+            let series = users
+                .iter()
+                .map(|([site, path], uid, usage)| ([*site, *path, ("uid", uid.as_str())], get_sample(usage)));
+            encode_family(encoder, Gauge, &format!("fileset_user_{name}"), help, series)?;
+        }
+        Ok(())
     }
 
     fn encode_nodes(&self, encoder: &mut DescriptorEncoder) -> fmt::Result {
@@ -228,7 +263,7 @@ mod tests {
     fn encode_sites(sites: Vec<SiteReport>) -> String {
         let report = Arc::new(ClusterReport::new(0.0, sites, Vec::new(), Vec::new()));
         let conflicts = [("austin".into(), Arc::new(ConflictSummary::new(Vec::new())))].into();
-        Metrics { report, conflicts }.encode_text()
+        Metrics { report, conflicts, filesets: BTreeMap::new() }.encode_text()
     }
 
     #[test]

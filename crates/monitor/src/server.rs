@@ -15,18 +15,20 @@ use axum::middleware::{self, Next};
 use axum::response::{IntoResponse, Response};
 use axum::routing::get;
 use axum::{Json, Router};
+use futures_util::future::join_all;
 use pandofs_transport::ShardRouter;
 use serde::Serialize;
 use tokio::net::TcpListener;
 use tokio::sync::watch;
 
 use crate::conflicts::{ConflictSummary, summarize_conflicts};
+use crate::filesets::{FilesetReport, report_filesets};
 use crate::history::History;
 use crate::metrics::{self, Metrics};
 use crate::{Access, ClusterReport, collect_report};
 
-/// Conflicts are listed at most once in this many intervals.
-const CONFLICT_INTERVAL_COUNT: u32 = 5;
+/// Conflicts and filesets are listed at most once in this many intervals.
+const LISTING_INTERVAL_COUNT: u32 = 5;
 /// A listing costs time in proportion to the conflicts, so the pause after it is at least this many times as long.
 const CONFLICT_PAUSE_FACTOR: u32 = 20;
 
@@ -57,6 +59,8 @@ struct Observations {
     history: History,
     /// By site name, for the sites that answer.
     conflicts: BTreeMap<String, Arc<ConflictSummary>>,
+    /// Likewise.
+    filesets: BTreeMap<String, Arc<Vec<FilesetReport>>>,
 }
 
 /// Serves until the process ends. `router` must have the administrator's certificate and run on tokio. `on_ready` gets
@@ -72,8 +76,10 @@ pub async fn run_monitor(
         report: Arc::new(collect_report(&router).await),
         history: History::default(),
         conflicts: BTreeMap::new(),
+        filesets: BTreeMap::new(),
     });
     router.runtime.spawn(poll_reports(router.clone(), sender.clone(), interval));
+    router.runtime.spawn(poll_filesets(router.clone(), sender.clone(), interval));
     router.runtime.spawn(poll_conflicts(router.clone(), sender, interval));
     on_ready(listener.local_addr()?);
     axum::serve(listener, create_routes(receiver, access)).await
@@ -106,7 +112,20 @@ async fn poll_conflicts(router: Rc<ShardRouter>, observations: watch::Sender<Obs
             }
         }
         observations.send_modify(|observations| observations.conflicts = conflicts);
-        router.runtime.sleep((interval * CONFLICT_INTERVAL_COUNT).max(listing_time * CONFLICT_PAUSE_FACTOR)).await;
+        router.runtime.sleep((interval * LISTING_INTERVAL_COUNT).max(listing_time * CONFLICT_PAUSE_FACTOR)).await;
+    }
+}
+
+async fn poll_filesets(router: Rc<ShardRouter>, observations: watch::Sender<Observations>, interval: Duration) {
+    loop {
+        let report = observations.borrow().report.clone();
+        let available_sites = report.sites.iter().filter(|site| site.unavailable_shards.is_empty());
+        let report_site = async |name: &String| {
+            Some((name.clone(), Arc::new(report_filesets(&router, router.layout.find_site(name)?).await?)))
+        };
+        let filesets = join_all(available_sites.map(|site| report_site(&site.name))).await;
+        observations.send_modify(|observations| observations.filesets = filesets.into_iter().flatten().collect());
+        router.runtime.sleep(interval * LISTING_INTERVAL_COUNT).await;
     }
 }
 
@@ -128,8 +147,9 @@ async fn guard_request(State(access): State<Access>, request: Request, next: Nex
 }
 
 async fn serve_metrics(State(observations): State<watch::Receiver<Observations>>) -> Response {
-    let Observations { report, conflicts, .. } = &*observations.borrow();
-    let text = Metrics { report: report.clone(), conflicts: conflicts.clone() }.encode_text();
+    let Observations { report, conflicts, filesets, .. } = &*observations.borrow();
+    let text =
+        Metrics { report: report.clone(), conflicts: conflicts.clone(), filesets: filesets.clone() }.encode_text();
     ([(header::CONTENT_TYPE, metrics::CONTENT_TYPE)], text).into_response()
 }
 

@@ -129,7 +129,28 @@ function describeConflictCount(count) {
   ];
 }
 
-function renderPage({ report: { verdict, summary, problems, sites }, history, conflicts }) {
+function describeUsage(used, limit, format) {
+  if (limit === null) return format(used);
+  const text = `${format(used)} of ${format(limit)}`;
+  return used >= limit ? createBadge("degraded", text) : text;
+}
+
+/** Sites differ while they lag, so each fileset is shown as the site with the most bytes reports it. */
+function createFilesetTable(reports) {
+  if (reports.length === 0) return createElement("p", { class: "muted" }, "No site has listed its filesets.");
+  const filesets = new Map([...reports].sort((first, second) => first.bytes - second.bytes).map((each) => [each.path, each]));
+  const createRow = ({ path, bytes, file_count, quota_bytes, quota_files, writer, handover_to, users: [user] }) => [
+    createElement("code", {}, path ?? "?"),
+    describeUsage(bytes, quota_bytes, formatBytes),
+    describeUsage(file_count, quota_files, formatCount),
+    user ? createElement("span", {}, `uid ${user.uid}: `, describeUsage(user.bytes, user.quota_bytes, formatBytes)) : "–",
+    handover_to ? createBadge("notice", `handover to ${handover_to}`) : writer,
+  ];
+  const largestFirst = [...filesets.values()].sort((first, second) => second.bytes - first.bytes);
+  return createTable(["Fileset", "Size", "Files", "Largest user", "Writer"], largestFirst.map(createRow));
+}
+
+function renderPage({ report: { verdict, summary, problems, sites }, history, conflicts, filesets = {} }) {
   const summaries = Object.values(conflicts);
   // Sites that are cut off from each other can each have conflicts that the others lack.
   const conflictCount = Math.max(mergeConflicts(summaries).size, ...summaries.map(({ counts }) => sumValues(Object.values(counts))));
@@ -141,6 +162,7 @@ function renderPage({ report: { verdict, summary, problems, sites }, history, co
   renderSection("charts", history.at(-1)?.time ?? null, () => CHARTS.map((chart) => createChart(chart, sites, history)));
   renderSection("nodes", sites.map(({ name, nodes }) => ({ name, nodes: nodes.map(summarizeNode) })),
     (rows) => rows.map(createNodeRow));
+  renderSection("filesets", Object.values(filesets).flat(), createFilesetTable);
   renderSection("conflict-count", conflictCount, describeConflictCount);
   renderSection("conflicts", summaries, createConflictTable);
 }

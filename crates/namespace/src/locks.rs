@@ -11,6 +11,7 @@
 //! | path | an `Unlinked` row, which readers access under the group lock | | every change |
 //! | path change | the `PathChange` rows of a directory | merges that search there | a local move to another parent, or narrowing |
 //! | departure | which directories have left which parent | a local move to another parent | a merge that checks all departures |
+//! | policy | the `Policy` rows of a fileset on one shard | a call in the fileset, on its coordinator | every change |
 //! | move log | the `LoggedMove` and `LoggedMoveCount` rows | | merges that log a move |
 //!
 //! Clients cache rows under leases on the file, group and header locks, so no change of those rows may skip its lock.
@@ -43,6 +44,10 @@ pub(crate) fn get_directory_lock(inode: Inode) -> LockId {
 
 pub(crate) fn get_path_change_lock(inode: Inode) -> LockId {
     compose_lock(30, inode, 0)
+}
+
+pub(crate) fn get_policy_lock(fileset: pandofs_crdt::FilesetId) -> LockId {
+    compose_lock(51, fileset.0, 0)
 }
 
 pub(crate) fn get_token_lock(inode: Inode) -> LockId {

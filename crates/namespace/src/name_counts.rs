@@ -1,6 +1,6 @@
-//! Adds the hard links and conflict copies of a shard of format 1, 2 or 3 to its [`Counts`], which had only records.
+//! Completes the counters of a shard of format 1, 2 or 3, which had no `Usage` rows, and in its [`Counts`] only records.
 //!
-//! The leader counts them in a snapshot, and commits the difference to that snapshot's count. It commutes with the deltas of calls.
+//! The leader counts the files in a snapshot, and commits the difference to that snapshot's count. It commutes with the deltas of calls.
 
 use std::convert::Infallible;
 use std::rc::Rc;
@@ -14,8 +14,10 @@ use pandofs_transport::ShardId;
 
 use crate::application::NodeState;
 use crate::file::{RowSource, complete_record};
+use crate::filesets::counters::{Charge, Charges};
 use crate::locks::RECOUNT_LOCK;
-use crate::rows::{Counts, RowKey, decode_stored};
+use crate::overflow::load_versions;
+use crate::rows::{Counts, RowKey, decode_stored, ranges};
 use crate::writes::write_counts;
 
 const CHECK_INTERVAL: Duration = Duration::from_secs(1);
@@ -56,16 +58,17 @@ pub(crate) fn needs_recount(table: &Table) -> bool {
 
 async fn recount_names(store: &Store, shard: ShardId) -> Result<(), StoreError> {
     let start = RowKey::File(Inode(0)).encode();
-    let end = RowKey::Expiry { changed_at: 0, inode: Inode(0) }.encode();
+    let end = ranges::get_policy_range().start;
     let id = store.reads.create_snapshot(shard, KeyRange::new(start.clone(), end)).await?;
     let stored =
         decode_counts(store.reads.read_snapshot(shard, id, |snapshot| snapshot.get(&RowKey::Counts.encode()))?);
     let (mut rest, mut extra_name_count) =
         (Some(KeyRange::new(start, RowKey::Inactive(Inode(0)).encode())), -stored.extra_name_count);
-    while let Some(range) = rest {
+    let (mut charges, mut usage_range) = (Charges::default(), Some(ranges::get_usage_range(None)));
+    while let Some(range) = rest.or_else(|| usage_range.take()) {
         rest = store.reads.read_snapshot(shard, id, |snapshot| {
             let rows = snapshot.scan(&range, PAGE_LIMIT);
-            extra_name_count += rows.iter().map(|row| count_extra_names(snapshot, row)).sum::<i64>();
+            extra_name_count += rows.iter().map(|row| count_row(snapshot, row, &mut charges)).sum::<i64>();
             rows.last().map(|(key, _)| range.start_after(key))
         })?;
         store.router.runtime.yield_now().await;
@@ -80,14 +83,22 @@ async fn recount_names(store: &Store, shard: ShardId) -> Result<(), StoreError> 
     write_counts(Counts { extra_name_count, needs_recount: Some(false), ..Counts::default() }, &mut |write| {
         writes.push(write)
     });
+    charges.write_rows(&mut |write| writes.push(write));
     transaction.commit(writes).await
 }
 
-fn count_extra_names(mut snapshot: &TableSnapshot, (key, value): &Row) -> i64 {
+/// Returns the extra names of the row. Adds the usage of a file to `charges`, and subtracts the stored usage.
+fn count_row(mut snapshot: &TableSnapshot, (key, value): &Row, charges: &mut Charges) -> i64 {
     match RowKey::decode(key) {
         Some(RowKey::File(inode)) => {
-            let Ok(record) = complete_record(inode, value, &mut snapshot);
+            let Ok(mut record) = complete_record(inode, value, &mut snapshot);
+            let Ok(()) = load_versions(inode, &mut record, &mut snapshot);
+            charges.add_charge(Charge::from_record(&record));
             record.get_link_count() as i64 - 1
+        }
+        Some(RowKey::Usage { fileset, uid }) => {
+            charges.add_charge(-Charge { fileset, uid, usage: decode_stored(value) });
+            0
         }
         key => i64::from(matches!(key, Some(RowKey::Alias(_)))),
     }

@@ -9,8 +9,8 @@ use pandofs_protocol::limits::{
     MAX_GROUP_COUNT, MAX_ID_RANGE_COUNT, MAX_PAGE_ENTRIES, MAX_WRITER_KEY_COUNT, validate_name,
 };
 use pandofs_protocol::{
-    Call, Create, Error, HandleRenewal, Inode, ListDirectory, PROTOCOL_VERSION, Redirect, Rename, Reply, Request,
-    Response, SetLocks, is_directory_inode,
+    Call, Create, Error, FilesetCall, FilesetId, HandleRenewal, Inode, ListDirectory, PROTOCOL_VERSION, Redirect,
+    Rename, Reply, Request, Response, SetLocks, is_directory_inode,
 };
 use pandofs_store::{Interrupt, Store, StoreError};
 use pandofs_transport::{Role, Service, ShardId, ShardRequest, register_shard_service_with_polls};
@@ -186,6 +186,7 @@ impl NamespaceService {
             Call::Lookup { parent, name, .. }
             | Call::Create(Create { parent, name, .. })
             | Call::MakeDirectory { parent, name, .. }
+            | Call::Fileset(FilesetCall::Create { parent, name, .. })
             | Call::Unlink { parent, name }
             | Call::UnlinkUnchanged { parent, name, .. }
             | Call::RemoveDirectory { parent, name, .. }
@@ -195,6 +196,7 @@ impl NamespaceService {
                 validate_location(target_parent, target_name)?;
             }
             Call::ListDirectory(ListDirectory { directory, .. })
+            | Call::Fileset(FilesetCall::SetPolicy { fileset: FilesetId(directory), .. })
             | Call::GetPath { directory }
             | Call::GuessPath { directory }
             | Call::LeasePartition { directory, .. }

@@ -23,6 +23,7 @@ const PREDECESSOR_FLAG: u8 = 0x80;
 
 const PREDECESSOR_TAG: u8 = 0;
 const PATH_HASH_TAG: u8 = 1;
+const FILESET_TAG: u8 = 3;
 
 /// What the origin states about an operation.
 #[derive(Default)]
@@ -49,6 +50,7 @@ pub(crate) fn publish_operation(
 ) {
     let shard = match operation.change {
         Change::Directory(_) | Change::ReportUndoneMove { .. } => ShardId::TOPOLOGY,
+        Change::SetPolicy(..) => unreachable!("a policy is published on every shard"),
         Change::File(_) | Change::DirectoryAttributes(_) | Change::UnionAccess(_) | Change::RestrictDirectory(_) => {
             shards.get_home_shard(operation.inode)
         }
@@ -64,6 +66,7 @@ pub(crate) fn encode_operation(operation: &Operation, annotations: &Annotations,
     let flags = u8::from(is_rewrite && is_write) * REWRITE_FLAG + u8::from(predecessor.is_some()) * PREDECESSOR_FLAG;
     let mut extensions = Extensions::default();
     predecessor.iter().for_each(|predecessor| extensions.set(PREDECESSOR_TAG, predecessor));
+    operation.get_new_fileset().iter().for_each(|fileset| extensions.set(FILESET_TAG, fileset));
     path_hash.iter().for_each(|path_hash| extensions.set(PATH_HASH_TAG, path_hash));
     encode(&(STREAM_VERSION | flags, operation, listing_changes, context, extensions))
 }
@@ -118,7 +121,8 @@ pub(crate) fn peek_predecessor(payload: &[u8]) -> Option<Predecessor> {
 }
 
 fn decode_current_version(body: &[u8]) -> Result<(Operation, Annotations), DecodeError> {
-    let (operation, listing_changes, context, extensions): (Operation, _, _, Extensions) = decode(body)?;
+    let (mut operation, listing_changes, context, extensions): (Operation, _, _, Extensions) = decode(body)?;
+    extensions.get(FILESET_TAG).into_iter().for_each(|fileset| operation.set_new_fileset(fileset));
     let (predecessor, path_hash) = (extensions.get(PREDECESSOR_TAG), extensions.get(PATH_HASH_TAG));
     if let Some(Predecessor { inode, .. }) = predecessor {
         probe!("namespace.predecessor_received" with (operation.inode, inode));

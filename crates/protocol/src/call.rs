@@ -10,9 +10,9 @@ use serde::{Deserialize, Serialize};
 use crate::cache::CacheRequest;
 use crate::{
     AccessMask, Acquire, AttributeChanges, ChangeToken, CommitFiles, CommitTarget, CreateFiles, Credentials, FileKind,
-    FileLock, FilePoll, FileReference, HandleRenewal, HandleTicket, HistoryQuery, HolderId, Inode, InodeToken,
-    ListingId, Location, LockHolder, LockWait, NameHash, NewDelegation, NewVersion, Ownership, PROTOCOL_VERSION,
-    RequestId, Restore, SetLocks, ShardMap, TimeUpdate, VersionId,
+    FileLock, FilePoll, FileReference, FilesetCall, HandleRenewal, HandleTicket, HistoryQuery, HolderId, Inode,
+    InodeToken, ListingId, Location, LockHolder, LockWait, NameHash, NewDelegation, NewVersion, Ownership,
+    PROTOCOL_VERSION, RequestId, Restore, SetLocks, ShardMap, TimeUpdate, VersionId,
 };
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -156,6 +156,8 @@ pub enum Call {
     Restore(Restore),
     /// Each of its variants names the reply.
     Snapshot(crate::SnapshotCall),
+    /// Each of its variants names the reply.
+    Fileset(FilesetCall),
 }
 
 /// `open(O_CREAT)`, `mknod` and `symlink`.
@@ -266,6 +268,7 @@ impl Call {
             Self::Create(_)
                 | Self::CreateFiles(_)
                 | Self::Restore(_)
+                | Self::Fileset(FilesetCall::Create { .. } | FilesetCall::SetPolicy { .. })
                 | Self::MakeDirectory { .. }
                 | Self::Unlink { .. }
                 | Self::UnlinkUnchanged { .. }
@@ -337,6 +340,9 @@ impl Call {
             | Self::Create(Create { parent: directory, .. })
             | Self::CreateFiles(CreateFiles { parent: directory, .. })
             | Self::MakeDirectory { parent: directory, .. }
+            | Self::Fileset(
+                FilesetCall::Create { parent: directory, .. } | FilesetCall::GetPolicy { inode: directory },
+            )
             | Self::Unlink { parent: directory, .. }
             | Self::UnlinkUnchanged { parent: directory, .. }
             | Self::RemoveDirectory { parent: directory, .. }
@@ -388,6 +394,7 @@ impl Call {
                 inodes.first().map_or(ShardId::TOPOLOGY, |inode| shards.get_home_shard(*inode))
             }
             Self::Snapshot(call) => call.get_shard(shards),
+            Self::Fileset(call) => call.get_shard(shards),
             Self::Restore(restore) => shards.get_home_shard(restore.expected.inode),
             Self::LeaseNames { parent, names } => get_entry_shard(*parent, names.first().map_or(&[], |name| name)),
             Self::Acquire(Acquire { file, .. }) | Self::WaitForLock(LockWait { file, .. }) => {

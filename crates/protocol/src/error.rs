@@ -90,6 +90,14 @@ pub enum Error {
     Immutable,
     #[error("the cluster already has {} manual snapshots", crate::MAX_MANUAL_SNAPSHOT_COUNT)]
     TooManySnapshots,
+    #[error("the source and the target are in different filesets")]
+    CrossesFilesets,
+    #[error("a quota of the fileset would be exceeded; see `pandofs usage`")]
+    QuotaExceeded,
+    #[error("this site is not the writer of the fileset; see `pandofs usage`")]
+    NotWriter,
+    #[error("another command has changed the writer of the fileset")]
+    WriterChanged,
 }
 
 impl Error {
@@ -107,13 +115,14 @@ impl Error {
             Self::InvalidName | Self::MoveIntoDescendant | Self::InvalidArgument => libc::EINVAL,
             Self::UnsupportedVersion | Self::InvalidManifest | Self::WrongShard | Self::Inconsistent => libc::EIO,
             Self::OutdatedChunks { .. } | Self::AlreadyRevived | Self::InodeReused => libc::EIO,
-            Self::SiteRefused | Self::Immutable => libc::EROFS,
+            Self::SiteRefused | Self::Immutable | Self::NotWriter => libc::EROFS,
             Self::RequestExpired => libc::ETIMEDOUT,
             Self::LocksLost | Self::FlushPending => libc::EIO,
-            Self::FileChanged => libc::EBUSY,
+            Self::FileChanged | Self::WriterChanged => libc::EBUSY,
             Self::TooManyLocks => libc::ENOLCK,
             Self::TooManyLinks => libc::EMLINK,
-            Self::TooManySnapshots => libc::EDQUOT,
+            Self::CrossesFilesets => libc::EXDEV,
+            Self::TooManySnapshots | Self::QuotaExceeded => libc::EDQUOT,
             Self::NoXattr => libc::ENODATA,
             Self::InvalidXattrName => libc::ERANGE,
             Self::XattrTooLarge => libc::E2BIG,

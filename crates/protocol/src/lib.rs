@@ -14,6 +14,7 @@ mod directory_times;
 mod error;
 mod fallback;
 mod file_lock;
+mod fileset;
 mod handle_lease;
 pub mod limits;
 mod reply;
@@ -44,8 +45,9 @@ pub use fallback::{
     PendingFilePage,
 };
 pub use file_lock::{FileLock, LockHolder, LockOutcome, LockOwner, LockRange, LockRegistration, LockWait, SetLocks};
+pub use fileset::{FilesetCall, FilesetUsage, MAX_POLICY_SETTING_COUNT, Policy, Quota, Usage, UsageReport};
 pub use handle_lease::{HandleRenewal, HandleTicket};
-pub use pandofs_crdt::{FileKind, FileTime, Inode, Location, Ownership};
+pub use pandofs_crdt::{FileKind, FileTime, FilesetId, Inode, Location, Ownership, PolicySetting, Writer};
 pub use pandofs_types::{
     MAX_MANUAL_SNAPSHOT_COUNT, MAX_SNAPSHOT_NAME_BYTES, RequestId, Snapshot, SnapshotDefinition, SnapshotKind,
 };

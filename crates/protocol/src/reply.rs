@@ -76,6 +76,9 @@ pub enum Reply {
     SnapshotInode(crate::SnapshotInode),
     SnapshotPage(crate::SnapshotPage),
     SnapshotStatuses(Vec<crate::SnapshotStatus>),
+    Policy(crate::Policy),
+    Usage(crate::UsageReport),
+    SizeLimit(u64),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -92,6 +95,9 @@ pub struct OpenFile {
     pub attributes: Attributes,
     pub content: Content,
     pub is_created: bool,
+    /// Set for a writer of a file under a quota of bytes. It asks for the [limit](crate::FilesetCall::GetSizeLimit) before it
+    /// makes the file larger than this.
+    pub unchecked_size: Option<u64>,
 }
 
 /// An inode that lost a name.

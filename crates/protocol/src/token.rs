@@ -7,8 +7,8 @@
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    AccessMask, Acquire, Call, CommitFiles, CommitTarget, Create, CreateFiles, Inode, ListDirectory, LockWait, Rename,
-    SetLocks,
+    AccessMask, Acquire, Call, CommitFiles, CommitTarget, Create, CreateFiles, FilesetCall, Inode, ListDirectory,
+    LockWait, Rename, SetLocks,
 };
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -45,6 +45,11 @@ impl Call {
             | Self::Create(Create { parent: inode, .. })
             | Self::CreateFiles(CreateFiles { parent: inode, .. })
             | Self::MakeDirectory { parent: inode, .. }
+            | Self::Fileset(
+                FilesetCall::Create { parent: inode, .. }
+                | FilesetCall::GetPolicy { inode }
+                | FilesetCall::GetSizeLimit { inode },
+            )
             | Self::Unlink { parent: inode, .. }
             | Self::UnlinkUnchanged { parent: inode, .. }
             | Self::RemoveDirectory { parent: inode, .. }
@@ -95,6 +100,7 @@ impl Call {
             | Self::PollFiles(_)
             | Self::ListBlockingHolders { .. }
             | Self::Snapshot(_)
+            | Self::Fileset(_)
             | Self::GetPlacementStamps { .. }
             | Self::RenewHandles(_)
             | Self::Peer { .. } => Vec::new(),

@@ -75,6 +75,7 @@ pub const PROBES: &[(&str, u64)] = &[
     ("namespace.topology_evaluated_on_thread", 200),
     ("namespace.touches_released", 200),
     ("server.damage_found_by_scrub", 2000),
+    ("simulator.fileset_handed_over", 200),
     ("simulator.history_read_during_faults", 200),
     ("simulator.byte_corrupted", 200),
     ("simulator.call_unavailable", 20_000),

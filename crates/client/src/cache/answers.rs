@@ -44,7 +44,7 @@ impl Cache {
                     return None;
                 }
                 self.check_access(user, attributes.get_ownership(), attributes.kind, mask)?;
-                Reply::File(OpenFile { attributes, content, is_created: false })
+                Reply::File(OpenFile { attributes, content, is_created: false, unchecked_size: None })
             }
             Call::ListDirectory(ListDirectory { directory, cursor: NameHash::START, .. }) => {
                 self.check_access(user, self.find_ownership(directory)?.0, FileKind::Directory, AccessMask::READ)?;

@@ -3,6 +3,7 @@
 mod attributes;
 pub mod conflicts;
 pub mod entries;
+pub mod filesets;
 pub mod listing;
 mod listing_leases;
 mod paths;

@@ -115,6 +115,7 @@ impl Buffer {
             content: editor.share_content(),
             counter: table.counter.clone(),
             lease_end: Duration::ZERO.into(),
+            unchecked_size: file.unchecked_size.unwrap_or(u64::MAX).into(),
         };
         let buffer = Rc::new(Self {
             id,

@@ -7,9 +7,10 @@ use futures_util::future::{Either, select};
 
 use super::acquisition::Caller;
 use super::buffer::{Activity, ActivityGuard};
+use super::quota::describe_growth;
 use super::state::{EditKind, EditVerdict, HandleEvent, Linkage, keeps_set_id_bits};
 use super::{APPEND, Barrier, File, Level, WHOLE_FILE};
-use crate::{ChunkError, ChunkRun, Credentials, Error};
+use crate::{ChunkError, ChunkRun, Credentials, Error, NamespaceError};
 
 /// Other sites fetch data only once a version refers to it, so a large file is committed while it is written.
 const COMMIT_INTERVAL_BYTES: u64 = 64 << 20;
@@ -22,6 +23,8 @@ pub struct Edit<'a> {
     replaced: Range<u64>,
     /// Set from a restoration until the first change. Readers then see bytes that a commit must make a version again.
     needs_change: bool,
+    /// What the quotas allow, if the start of the edit has asked.
+    size_limit: Option<u64>,
     activity: ActivityGuard,
 }
 
@@ -29,16 +32,19 @@ impl Edit<'_> {
     /// Without an `offset`, it appends. Returns the offset of `data`.
     pub fn write_bytes(&mut self, offset: Option<u64>, data: &[u8]) -> Result<u64, Error> {
         let (buffer, size) = (&self.file.buffer, self.file.get_size());
+        self.check_new_size(offset.unwrap_or(size).saturating_add(data.len() as u64))?;
         self.apply_change(EditKind::for_write(offset, data), || buffer.editor.stage_write(offset, data))?;
         Ok(offset.unwrap_or(size))
     }
 
     /// Writes the bytes of `run` at `offset`, without copying them.
     pub fn write_chunks(&mut self, offset: u64, run: &ChunkRun) -> Result<(), Error> {
+        self.check_new_size(offset.saturating_add(run.get_length()))?;
         self.apply_change(EditKind::Write, || self.file.buffer.editor.stage_chunks(offset, run))
     }
 
     pub fn set_size(&mut self, size: u64) -> Result<(), Error> {
+        self.check_new_size(size)?;
         let buffer = &self.file.buffer;
         let kind =
             if size == 0 { EditKind::Rewrite(self.caller.client.thread, buffer.get_time()) } else { EditKind::Write };
@@ -51,6 +57,11 @@ impl Edit<'_> {
             buffer.editor.punch_hole(offset, length);
             Ok(())
         })
+    }
+
+    fn check_new_size(&self, size: u64) -> Result<(), Error> {
+        let is_refused = self.size_limit.is_some_and(|limit| size > limit.max(self.file.get_size()));
+        if is_refused { Err(NamespaceError::QuotaExceeded.into()) } else { Ok(()) }
     }
 
     fn apply_change(&mut self, kind: EditKind, change: impl FnOnce() -> Result<(), ChunkError>) -> Result<(), Error> {
@@ -97,7 +108,8 @@ impl File {
         self.wait_for_space(&caller, replaced.end != u64::MAX)
             .await
             .inspect_err(|&error| self.record_reported_error(error))?;
-        let (mut fetched_base, mut needs_change) = (None, false);
+        let (mut fetched_base, mut needs_change, mut size_limit) = (None, false, None);
+        let (growth_offset, growth_length) = describe_growth(&replaced);
         loop {
             let waiter = buffer.wait_for_level(&caller, level.max(Level::Write)).await?;
             let base = Some(buffer.base_change_count.get());
@@ -109,6 +121,9 @@ impl File {
             } else if let EditVerdict::RestoreVersion(version) = self.check_edit(&caller, &replaced) {
                 Box::pin(buffer.restore_version(&caller, version)).await?;
                 needs_change = true;
+            } else if size_limit.is_none() && buffer.shared.needs_size_limit(growth_offset, growth_length) {
+                drop(waiter);
+                size_limit = Some(Box::pin(buffer.fetch_size_limit(&caller)).await?);
             } else if !buffer.editor.is_dirty()
                 && buffer.editor.may_lack_chunks()
                 && fetched_base != base
@@ -124,6 +139,7 @@ impl File {
                     user,
                     replaced,
                     needs_change,
+                    size_limit,
                     activity: buffer.start_activity(Activity::Edit),
                 });
             }

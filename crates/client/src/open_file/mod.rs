@@ -29,6 +29,7 @@ mod open;
 mod outdated_handles;
 mod overwritten_versions;
 mod page_cache;
+mod quota;
 mod read;
 mod recalls;
 mod session;

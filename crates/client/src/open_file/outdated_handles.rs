@@ -104,7 +104,7 @@ impl Buffer {
         let manifest = self.editor.get_base();
         let content = Content { version, manifest: manifest.to_bytes(), ..target.content };
         self.former_bases.borrow_mut().push(FormerBase {
-            file: OpenFile { attributes, content, is_created: false },
+            file: OpenFile { attributes, content, is_created: false, unchecked_size: None },
             editor: FileEditor::new(self.client.shared.chunks.clone(), manifest),
         });
     }

@@ -50,6 +50,8 @@ pub(super) struct SharedBuffer {
     pub counter: Arc<EditCounter>,
     /// The monotonic time until which the attributes in `state` are current.
     pub lease_end: Mutex<Duration>,
+    /// The size beyond which an edit asks for the limit of the quotas.
+    pub unchecked_size: AtomicU64,
 }
 
 impl SharedBuffer {
@@ -87,6 +89,9 @@ impl SharedFile {
 
     /// Without an `offset`, it appends. Returns the offset of `data`.
     pub fn try_write(&self, offset: Option<u64>, data: &[u8], level: Level, now: Duration) -> Option<u64> {
+        if self.buffer.needs_size_limit(offset, data.len() as u64) {
+            return None;
+        }
         let mut state = self.buffer.state.lock();
         let is_paused = self.buffer.counter.pause_count.load(Ordering::SeqCst) > 0;
         let user = state

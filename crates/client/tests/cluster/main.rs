@@ -12,6 +12,7 @@ mod failed_saves;
 mod faults;
 mod fetching;
 mod field_cases;
+mod filesets;
 mod fixture;
 mod guessed_inodes;
 mod handle_leases;

@@ -117,6 +117,10 @@ pub async fn describe_conflicts(client: &Client, directory: Inode) -> Vec<String
 async fn run_command(client: &Client, command: Command) -> Result<(), Error> {
     match command {
         Command::MakeDirectory { path, mode } => client.create_directories(path.as_bytes(), mode).await.map(drop),
+        Command::MakeFileset { path } => {
+            let (parent, name) = client.resolve_parent(path.as_bytes()).await?;
+            client.create_fileset(parent, name, 0o755).await.map(drop)
+        }
         Command::Pull { .. } => unreachable!("a pull is no call"),
         Command::Create { path, content } | Command::Write { path, content } => {
             client.write_file(path.as_bytes(), content.as_bytes()).await

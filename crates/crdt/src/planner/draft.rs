@@ -91,7 +91,8 @@ impl<'a, 'v, V: View> Draft<'a, 'v, V> {
             Change::DirectoryAttributes(_)
             | Change::UnionAccess(_)
             | Change::RestrictDirectory(_)
-            | Change::ReportUndoneMove { .. } => {}
+            | Change::ReportUndoneMove { .. }
+            | Change::SetPolicy(..) => {}
         }
         self.operations.push(Operation { inode, stamp, touched_parents, change });
         Ok(())

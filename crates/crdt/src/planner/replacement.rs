@@ -57,7 +57,14 @@ impl<V: View> Draft<'_, '_, V> {
         self.vacated_name = None;
         let location = entries.next_back().ok_or(PlanError::NotFound)?.get_location();
         let (parents, content) = ([Some(location.parent), None], content.clone());
-        let change = FileChange::Create { kind: FileKind::Regular, device_number: 0, ownership, location, content };
+        let change = FileChange::Create {
+            kind: FileKind::Regular,
+            device_number: 0,
+            ownership,
+            location,
+            content,
+            fileset: Default::default(),
+        };
         self.emit_operation(new_inode, parents, Change::File(change))?;
         entries.rev().try_for_each(|entry| self.link_file(new_inode, &entry.get_location()))?;
         self.forward_access_changes(inode, new_inode, ownership)

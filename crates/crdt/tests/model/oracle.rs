@@ -28,7 +28,8 @@ pub fn resolve_tree(operations: &[&Operation], site_names: &[String]) -> BTreeMa
             Change::DirectoryAttributes(_)
             | Change::UnionAccess(_)
             | Change::RestrictDirectory(_)
-            | Change::ReportUndoneMove { .. } => {}
+            | Change::ReportUndoneMove { .. }
+            | Change::SetPolicy(..) => {}
         }
     }
     let mut items: Vec<Item> = files.into_iter().flat_map(|(inode, changes)| resolve_file(inode, changes)).collect();

@@ -32,6 +32,11 @@ pub fn describe_tree(site: &Site) -> Vec<String> {
 fn build_call(site: &mut Site, command: &Command) -> Call {
     match command {
         Command::MakeDirectory { path, mode } => site.build_mkdir_with_mode(resolve_path(site, path), (*mode).into()),
+        Command::MakeFileset { path } => {
+            let call = site.build_mkdir_with_mode(resolve_path(site, path), 0o755);
+            site.is_creating_fileset = true;
+            call
+        }
         Command::Pull { .. } => unreachable!("a pull is no call"),
         Command::Create { path, content } => site.build_create(resolve_path(site, path), content),
         Command::Write { path, content } => site.build_write(get_inode(site, path), None, content),
@@ -59,6 +64,7 @@ fn run_phases(scenario: &Scenario) -> Vec<Site> {
             let site = &mut sites[step.site_index];
             let call = build_call(site, &step.command);
             site.run_call(&call);
+            site.is_creating_fileset = false;
         }
         synchronize_sites(&mut sites);
     }

@@ -43,6 +43,8 @@ pub struct Site {
     pub index: usize,
     pub site_names: Vec<String>,
     pub clock: u64,
+    /// While set, each new directory is the top of a fileset.
+    pub is_creating_fileset: bool,
     inode_count: u64,
     pub log: Vec<Transaction>,
     pub merged: Vec<u64>,
@@ -141,7 +143,11 @@ impl Site {
             get_origin: |inode| SiteId(inode.0 as u16 % 8),
         };
         self.accesses.clear();
-        plan_call(self, &context, call)
+        let mut plan = plan_call(self, &context, call)?;
+        if let (&Call::MakeDirectory { inode, .. }, true) = (call, self.is_creating_fileset) {
+            plan.assign_fileset(inode, pandofs_crdt::FilesetId(inode));
+        }
+        Ok(plan)
     }
 
     pub fn run_call(&mut self, call: &Call) -> Plan {

@@ -69,7 +69,7 @@ impl Filesystem for SnapshotRouter {
     }
 
     fn statfs(&self, request: &Request, node: INodeNo, reply: ReplyStatfs) {
-        self.0.statfs(request, node, reply);
+        self.0.statfs(request, if is_snapshot_node(node) { INodeNo::ROOT } else { node }, reply);
     }
 
     fn lookup(&self, request: &Request, parent: INodeNo, name: &OsStr, reply: ReplyEntry) {

@@ -120,15 +120,22 @@ impl NamespaceService {
         if file.record.kind != FileKind::Regular {
             return Err(Error::InvalidArgument.into());
         }
-        let visible = file.to_open_file(false);
+        let (mut visible, home) = (file.to_open_file(false), self.state.shards.get_home_shard(file.inode));
+        if level >= AccessLevel::Write && request.epoch.is_none() && !user.is_administrator {
+            self.state.check_writer(home, file.record.get_fileset(), site)?;
+            visible.unchecked_size = self.find_unchecked_size(home, &file);
+        }
         let tip = match reference.base.filter(|&base| base != visible.content.version) {
             None => BranchTip::Visible,
             Some(base) => match file.find_successor(base, &Lineage::load(file.inode, site, view)?, view)? {
                 None => BranchTip::Base { is_overwritten: file.record.get_version(base).is_none() },
                 Some((_, content)) if content.version == visible.content.version => BranchTip::Visible,
-                Some((attributes, content)) => {
-                    BranchTip::Concurrent(Box::new(OpenFile { attributes, content, is_created: false }))
-                }
+                Some((attributes, content)) => BranchTip::Concurrent(Box::new(OpenFile {
+                    attributes,
+                    content,
+                    is_created: false,
+                    unchecked_size: None,
+                })),
             },
         };
         Ok(FileView { inode: file.inode, visible: Some(visible), tip })

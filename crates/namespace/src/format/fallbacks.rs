@@ -173,7 +173,14 @@ mod tests {
             let create_stamp = |timestamp| Stamp { timestamp, wall_time: FileTime::default() };
             let (mut record, content) = (FileRecord::default(), Content { data: "m".into(), size: 1 });
             let (kind, ownership, location) = (FileKind::Regular, Ownership::default(), location.clone());
-            let creation = FileChange::Create { kind, device_number: 0, ownership, location, content };
+            let creation = FileChange::Create {
+                kind,
+                device_number: 0,
+                ownership,
+                location,
+                content,
+                fileset: Default::default(),
+            };
             record.apply_change(create_stamp(created_at), &creation);
             let tombstone =
                 Tombstone { removed_at, link: record.links[0].clone(), observed_versions: vec![created_at] };

@@ -10,7 +10,7 @@ use pandofs_crdt::{AccessRegister, Inode};
 use pandofs_storage::Table;
 use pandofs_store::{JobAborted, JobStep, LockId, LockMode, Row, Write, WriteBatch};
 
-use crate::file::{RowSource, load_partial_record};
+use crate::file::{RowSource, load_record};
 use crate::locks::get_file_lock;
 use crate::writes::{FileSummary, FileTotals, write_file};
 
@@ -62,7 +62,7 @@ pub(super) async fn merge_inherited_access(
     for registers in inherited.chunk_by(|left, right| left.0 == right.0) {
         step.yield_if_due().await?;
         let copy = registers[0].0;
-        let Ok(Some(mut record)) = load_partial_record(copy, &mut rows) else { continue };
+        let Ok(Some(mut record)) = load_record(copy, &mut rows) else { continue };
         let (summary, previous) = (FileSummary::new(&record), record.attributes.ownership.clone());
         registers.iter().for_each(|(_, register)| record.attributes.ownership.merge(register));
         if record.attributes.ownership != previous {

@@ -39,6 +39,7 @@ use pandofs_transport::ShardId;
 
 use crate::application::NodeState;
 use crate::collection::directories::Collection;
+use crate::filesets::policies::PolicyChanges;
 
 const ROUTING_STEP: u32 = 0;
 const REPORTING_STEP: u32 = 1;
@@ -63,12 +64,26 @@ pub(crate) struct MergeWorker {
     /// On a data shard: the result of step 0.
     file_writes: WriteBatch,
     entries: entries::Progress,
+    /// On each shard: a further input of step 0.
+    policy_changes: PolicyChanges,
 }
 
 impl MergeWorker {
     pub fn new(state: Rc<NodeState>, shard: ShardId) -> Self {
         let (cut, plans, draft, collection, splits, exposure, file_writes, entries) = Default::default();
-        Self { state, shard, cut, plans, draft, collection, splits, exposure, file_writes, entries }
+        Self {
+            state,
+            shard,
+            cut,
+            plans,
+            draft,
+            collection,
+            splits,
+            exposure,
+            file_writes,
+            entries,
+            policy_changes: PolicyChanges::default(),
+        }
     }
 
     async fn run_splitting_step(&mut self, step: &mut JobStep) -> Result<(), JobAborted> {
@@ -84,10 +99,11 @@ impl MergeWorker {
 impl JobWorker for MergeWorker {
     fn plan_cut<'a>(
         &'a mut self,
-        items: Vec<RemoteOperations>,
+        mut items: Vec<RemoteOperations>,
         pool: &'a ComputePool,
     ) -> LocalBoxFuture<'a, Result<(), JobAborted>> {
         Box::pin(async move {
+            self.policy_changes = PolicyChanges::extract_from(&mut items)?;
             match self.shard {
                 ShardId::TOPOLOGY => {
                     self.cut = pool.run_computations([move || topology::Plan::new(&items)]).await.remove(0)?
@@ -101,6 +117,7 @@ impl JobWorker for MergeWorker {
     fn run_step<'a>(&'a mut self, step: &'a mut JobStep) -> LocalBoxFuture<'a, Result<(), JobAborted>> {
         Box::pin(async move {
             let state = &*self.state;
+            mem::take(&mut self.policy_changes).apply_changes(step).await?;
             match (self.shard, step.index) {
                 (ShardId::TOPOLOGY, ROUTING_STEP) => {
                     let inodes = self.cut.inodes.clone();

@@ -25,6 +25,7 @@ impl Mutation<'_, '_> {
     ) -> CallResult<Attributes> {
         if !is_directory_inode(inode) {
             let file = self.lock_unrevived_file(inode)?;
+            self.check_writer(file.record.get_fileset())?;
             let mut update = authorize(file.record.kind, &file.record.attributes)?
                 .observe_ownership(&file.record.attributes.ownership);
             let other_version = version.filter(|version| *version != file.get_version().timestamp);
@@ -50,6 +51,7 @@ impl Mutation<'_, '_> {
         if !combined.is_visible() {
             return Err(Error::StaleInode.into());
         }
+        self.check_writer(combined.get_fileset())?;
         let mtime_anchor = combined.attributes.mtime.get_anchor(self.service.store.site);
         let update = AttributeUpdate { mtime_anchor, ..authorize(FileKind::Directory, &combined.attributes.common)? };
         let (home, previous) =

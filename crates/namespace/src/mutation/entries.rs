@@ -1,7 +1,7 @@
 //! Calls that add, remove and move names. Their checks are in the order of Linux, which decides the error.
 
 use bytes::Bytes;
-use pandofs_crdt::{Call, Change, Claim, DirectoryState, Entry, FileKind, Inode, Location, Ownership, Plan};
+use pandofs_crdt::{Call, Change, Claim, DirectoryState, Entry, FileKind, FilesetId, Inode, Location, Ownership, Plan};
 use pandofs_protocol::limits::{MAX_DIRECTORY_DEPTH, MAX_LINK_COUNT};
 use pandofs_protocol::{AccessMask, Attributes, ChangeToken, Error, NameHash, RemovedLink, Rename, is_directory_inode};
 use pandofs_store::LockMode;
@@ -18,6 +18,8 @@ use crate::rows::Header;
 pub(super) struct Slot {
     pub directory: Ownership,
     pub entry: Option<Entry>,
+    /// That of the directory.
+    pub fileset: FilesetId,
 }
 
 impl Slot {
@@ -25,7 +27,7 @@ impl Slot {
         user.check_access(self.directory, FileKind::Directory, AccessMask::WRITE_EXECUTE)
     }
 
-    fn check_insertable(&self, user: &User) -> Result<(), Error> {
+    pub fn check_insertable(&self, user: &User) -> Result<(), Error> {
         if self.entry.is_some() { Err(Error::AlreadyExists) } else { self.check_writable(user) }
     }
 
@@ -38,10 +40,11 @@ impl Mutation<'_, '_> {
     pub(super) fn look_up_slot(&mut self, location: &Location) -> CallResult<Slot> {
         let entry = self.read_visible_entry(location)?;
         let partition = self.lock_partition(location.parent, NameHash::compute(&location.name))?;
+        let fileset = partition.header.get_fileset();
         let shard = partition.header.is_visible().then_some(partition.shard).ok_or(Error::NotFound)?;
         let directory = self.lock_directory_ownership(shard, location.parent)?;
         self.user.check_access(directory, FileKind::Directory, AccessMask::EXECUTE)?;
-        Ok(Slot { directory, entry })
+        Ok(Slot { directory, entry, fileset })
     }
 
     pub(super) fn make_directory(&mut self, location: Location, mode: u16) -> CallResult<Attributes> {
@@ -50,6 +53,8 @@ impl Mutation<'_, '_> {
             return self.insert_directory(location, ownership, Vec::new());
         }
         slot.check_insertable(self.user)?;
+        self.check_writer(slot.fileset)?;
+        self.check_directory_quota(slot.fileset, self.user.get_uid())?;
         self.insert_directory(
             location,
             self.user.create_ownership(slot.directory, FileKind::Directory, mode),
@@ -64,7 +69,17 @@ impl Mutation<'_, '_> {
         ownership: Ownership,
         xattrs: Vec<(Bytes, Option<Bytes>)>,
     ) -> CallResult<Attributes> {
-        let parent = self.choose_parent(&location, None)?;
+        self.insert_directory_or_fileset(location, ownership, xattrs, false)
+    }
+
+    pub(super) fn insert_directory_or_fileset(
+        &mut self,
+        location: Location,
+        ownership: Ownership,
+        xattrs: Vec<(Bytes, Option<Bytes>)>,
+        is_fileset: bool,
+    ) -> CallResult<Attributes> {
+        let (parent, parent_fileset) = (self.choose_parent(&location, None)?, self.lock_parent_fileset(&location)?);
         let inode = self.allocate_inode(self.state.shards.choose_directory_shard(parent, &location.name), true)?;
         let header_lock = self.lock_home_header(inode, LockMode::Exclusive).map(drop);
         let creation_lock = get_creation_lock(parent, &location.name);
@@ -73,6 +88,9 @@ impl Mutation<'_, '_> {
         own_locks?;
         self.check_depth(parent)?;
         let mut plan = self.create_plan(&Call::MakeDirectory { location, inode, ownership })?;
+        if let Some(fileset) = if is_fileset { Some(FilesetId(inode)) } else { parent_fileset.to_stored() } {
+            plan.assign_fileset(inode, fileset);
+        }
         for operation in plan.operations.iter_mut().filter(|operation| operation.inode == inode) {
             if let Change::DirectoryAttributes(update) = &mut operation.change {
                 update.xattrs.clone_from(&xattrs);
@@ -87,8 +105,12 @@ impl Mutation<'_, '_> {
     pub(super) fn link_file(&mut self, inode: Inode, target: Location) -> CallResult<Attributes> {
         let file =
             if is_directory_inode(inode) { Err(Error::NotPermitted.into()) } else { self.lock_unrevived_file(inode) };
-        self.look_up_slot(&target)?.check_insertable(self.user)?;
+        let slot = self.look_up_slot(&target)?;
+        slot.check_insertable(self.user)?;
         let file = file?;
+        if file.record.get_fileset() != slot.fileset {
+            return Err(Error::CrossesFilesets.into());
+        }
         self.user.check_link_source(file.get_ownership(), file.record.kind)?;
         match file.get_link_count() {
             0 => return Err(Error::NotFound.into()),
@@ -154,6 +176,9 @@ impl Mutation<'_, '_> {
         let excerpt = moved.is_directory().then(|| self.fetch_excerpt(request));
         let moved_ownership = self.lock_ownership(moved);
         let (target_slot, moved_ownership) = (target_slot?, moved_ownership?);
+        if source_slot.fileset != target_slot.fileset {
+            return Err(Error::CrossesFilesets.into());
+        }
         self.check_inode(&target_slot, rename.expected_target)?;
         if let Some(expected) = rename.unchanged_target {
             self.check_unchanged(&target_slot, expected)?;

@@ -23,6 +23,11 @@ impl NamespaceService {
         let (router, user) = (&self.store.router, User::new(Credentials::ROOT, Role::Administrator));
         let (client, started_at) = (router.runtime.generate_random(), router.clock.generate_timestamp());
         let request_id = RequestId { client, slot: 0, sequence: 1, shard, started_at };
-        Ok(self.attempt_mutation(shard, &user, request_id, |mutation| run(mutation).map(|()| Reply::Done)).await?.0)
+        Ok(self
+            .attempt_mutation(shard, &user, request_id, &mut Default::default(), |mutation| {
+                run(mutation).map(|()| Reply::Done)
+            })
+            .await?
+            .0)
     }
 }

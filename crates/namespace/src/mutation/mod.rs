@@ -15,6 +15,7 @@ mod delegation;
 mod entries;
 mod excerpt;
 mod file_locks;
+mod filesets;
 mod internal_calls;
 mod removed_directory;
 mod restrictions;
@@ -31,7 +32,7 @@ use bytes::Bytes;
 use pandofs_crdt::{CallContext, Entry, FileRecord, FileTime, Inode, Location, Plan, PlanError, plan_call};
 use pandofs_protocol::cache::{CacheRequest, get_access_key, get_inode_key};
 use pandofs_protocol::{
-    Call, Create, Error, NameHash, Redirect, Rename, Reply, RequestId, Response, XattrMode, compose_inode,
+    Call, Create, Error, FilesetCall, NameHash, Redirect, Rename, Reply, RequestId, Response, XattrMode, compose_inode,
     get_inode_origin, is_directory_inode,
 };
 use pandofs_runtime::codec::encode;
@@ -43,6 +44,7 @@ use smallvec::SmallVec;
 pub(crate) use self::commit_files::validate_commits;
 pub(crate) use self::copies::validate_copies;
 use self::excerpt::{Excerpt, ExcerptRequest, serve_excerpt};
+use self::filesets::QuotaState;
 use self::view::LockedHeader;
 use crate::application::NodeState;
 use crate::delegation::CommitQuery;
@@ -103,6 +105,7 @@ struct Mutation<'a, 'b> {
     excerpt: Option<Box<Excerpt>>,
     /// Set if the call can succeed only after these conflict copies are pinned.
     required_pins: &'a mut Vec<Location>,
+    quota: &'a mut QuotaState,
 }
 
 impl NamespaceService {
@@ -146,9 +149,15 @@ impl NamespaceService {
         request_id: RequestId,
         run: impl Fn(&mut Mutation) -> CallResult<Reply>,
     ) -> Result<Response, StoreError> {
+        let mut quota = QuotaState::default();
         loop {
-            let (response, locations) = self.attempt_mutation(shard, user, request_id, &run).await?;
-            if locations.is_empty() || !matches!(response, Response::Redirect(_)) {
+            let (response, locations) = self.attempt_mutation(shard, user, request_id, &mut quota, &run).await?;
+            if let (Response::Redirect(_), Some(fileset), Some(since)) =
+                (&response, quota.required_measurement, quota.waiting_since)
+            {
+                Box::pin(self.measure_usage(fileset, since)).await?;
+                continue;
+            } else if locations.is_empty() || !matches!(response, Response::Redirect(_)) {
                 return Ok(response);
             }
             match Box::pin(self.run_internal_call(shard, &pandofs_crdt::Call::PinCopies { locations })).await? {
@@ -164,6 +173,7 @@ impl NamespaceService {
         shard: ShardId,
         user: &User,
         request_id: RequestId,
+        quota: &mut QuotaState,
         run: impl Fn(&mut Mutation) -> CallResult<Reply>,
     ) -> Result<(Response, Vec<Location>), StoreError> {
         let mut required_pins = Vec::new();
@@ -174,6 +184,7 @@ impl NamespaceService {
         let body = |transaction: &mut Transaction| {
             let now = user.get_file_time(self.store.router.runtime.get_wall_time());
             required_pins.clear();
+            *quota = QuotaState { waiting_since: quota.waiting_since, ..QuotaState::default() };
             let mut mutation = Mutation {
                 service: self,
                 state: &self.state,
@@ -188,6 +199,7 @@ impl NamespaceService {
                 checked_file: None,
                 excerpt: None,
                 required_pins: &mut required_pins,
+                quota,
             };
             let response = create_response(run(&mut mutation))?;
             if matches!(response, Response::Redirect(_)) {
@@ -207,6 +219,8 @@ impl Mutation<'_, '_> {
         // A release of locks must succeed, and readers need locks too.
         let is_exempt = || match call {
             Call::CommitFiles(commits) => commit_files::stores_no_data(commits),
+            // A quota is a way to stop the user who fills the disks.
+            Call::Fileset(call) => matches!(call, FilesetCall::SetPolicy { .. }),
             // The deletion of a tag starts with a rename.
             Call::Rename(_) => self.user.can_change_tags(),
             call => is_deletion || matches!(call, Call::SetLocks(_)),
@@ -235,6 +249,7 @@ impl Mutation<'_, '_> {
             Call::Link { inode, parent, name } => self.link_file(*inode, locate(parent, name)).map(Reply::Attributes),
             Call::Rename(rename) => self.rename_entry(rename).map(Reply::Removed),
             Call::CommitFiles(commits) => self.commit_files(commits).map(Reply::Commits),
+            Call::Fileset(call) => self.run_fileset_call(call),
             Call::SetLocks(request) => self.set_locks(request).map(Reply::Locks),
             Call::SetAttributes { inode, changes, version } => {
                 let (user, now) = (self.user, self.now);
@@ -354,6 +369,7 @@ impl Mutation<'_, '_> {
                 Error::Inconsistent.into()
             }
         })?;
+        self.apply_filesets(call, &mut plan)?;
         self.keep_union_access(&mut plan)?;
         self.repeat_restrictions(&mut plan)?;
         plan.directories.iter_mut().for_each(|(inode, record)| self.state.prepare_directory(*inode, record, time));

@@ -85,6 +85,7 @@ impl NamespaceService {
                 let renewal = Box::pin(self.store.reads.poll_lease(shard, *poll)).await?;
                 Ok(Reply::Lease { renewal, is_root_trusted: user.is_root_trusted })
             }
+            Call::Fileset(call) => Box::pin(self.serve_fileset_query(shard, user, call)).await,
             Call::Snapshot(call) => Box::pin(self.serve_snapshot_call(shard, user, call)).await,
             Call::Peer { payload, .. } => Ok(Reply::Peer(Box::pin(self.serve_peer(shard, payload)).await?)),
             _ => {

@@ -49,7 +49,7 @@ pub(crate) enum PeerRequest {
 }
 
 #[derive(Serialize, Deserialize)]
-pub(super) struct RowPage {
+pub(crate) struct RowPage {
     pub rows: Vec<Row>,
     /// The rest of the range, unless `rows` reaches its end.
     pub rest: Option<KeyRange>,
@@ -129,7 +129,7 @@ impl NamespaceService {
         join_all(parts.map(close)).await;
     }
 
-    pub(super) async fn scan_rows(&self, shard: ShardId, range: KeyRange) -> Result<RowPage, StoreError> {
+    pub(crate) async fn scan_rows(&self, shard: ShardId, range: KeyRange) -> Result<RowPage, StoreError> {
         let id = self.store.reads.create_snapshot(shard, range.clone()).await?;
         let rows = self.store.reads.read_snapshot(shard, id, |snapshot| snapshot.scan(&range, SCAN_PAGE))?;
         self.store.reads.close_snapshot(shard, id);

@@ -46,7 +46,11 @@ impl PointReader<'_, '_> {
                 Reply::Done
             }
             Call::Open { inode, mask, is_open } => {
-                Reply::File(self.open_file(user, create_handle(inode), *mask, *is_open)?.to_open_file(false))
+                let file = self.open_file(user, create_handle(inode), *mask, *is_open)?;
+                if !is_open && mask.0 & AccessMask::WRITE.0 != 0 && !user.is_administrator {
+                    self.state.check_writer(self.shard, file.record.get_fileset(), site)?;
+                }
+                Reply::File(file.to_open_file(false))
             }
             Call::GetXattr { inode, name } => {
                 let (kind, attributes) = self.read_stored_attributes(*inode)?;

@@ -1,8 +1,8 @@
 //! The header of a directory partition, and the deltas that change it.
 
 use pandofs_crdt::{
-    AccessRegister, Change, DirectoryAttributes, DirectoryMtime, DirectoryState, Inode, ListingChange, Operation,
-    Ownership, Stamp, Union,
+    AccessRegister, Change, DirectoryAttributes, DirectoryMtime, DirectoryState, FilesetId, Inode, ListingChange,
+    Operation, Ownership, Stamp, Union,
 };
 use pandofs_protocol::{Attributes, DirectoryTimes, FileKind, FileTime};
 use pandofs_runtime::codec::Extensions;
@@ -11,6 +11,7 @@ use serde::{Deserialize, Serialize};
 use super::{PathHash, decode_stored};
 
 const PATH_HASH_TAG: u8 = 0;
+const FILESET_TAG: u8 = 1;
 const ROOT_OWNERSHIP: Ownership = Ownership { uid: 0, gid: 0, mode: 0o1777 };
 const MAX_CTIME_LAG_NANOSECONDS: u64 = 1_000_000_000;
 
@@ -46,13 +47,15 @@ impl Header {
     /// The header that users see for a union whose `members`, oldest first, have these. It is only to be read.
     pub(crate) fn combine_members<'a>(members: impl Iterator<Item = &'a Self> + Clone) -> Self {
         let is_live = members.clone().any(|member| member.state == DirectoryState::Live);
+        let mut extensions = Extensions::default();
+        merge_fileset(&mut extensions, members.clone().find_map(|member| member.get_fileset().to_stored()));
         Self {
             state: if is_live { DirectoryState::Live } else { DirectoryState::Revived },
             is_split: members.clone().any(|member| member.is_split),
             file_count: members.clone().map(|member| member.file_count).sum(),
             subdirectory_count: members.clone().map(|member| member.subdirectory_count).sum(),
             attributes: DirectoryAttributes::combine_members(members.map(|member| &member.attributes)),
-            extensions: Extensions::default(),
+            extensions,
         }
     }
 
@@ -78,6 +81,11 @@ impl Header {
         if directory == Inode::ROOT { Some(PathHash::ROOT) } else { self.extensions.get(PATH_HASH_TAG) }
     }
 
+    /// The fileset of the directory and of its entries, other than the top directories of further filesets.
+    pub fn get_fileset(&self) -> FilesetId {
+        self.extensions.get(FILESET_TAG).unwrap_or_default()
+    }
+
     pub(crate) fn apply_delta(&mut self, delta: &HeaderDelta) {
         let add = |count: u64, change| count.checked_add_signed(change).expect("an entry count is not negative");
         self.state = delta.state.unwrap_or(self.state);
@@ -88,6 +96,7 @@ impl Header {
             self.attributes.common.prune_removed_xattrs(delta.xattr_horizon);
         }
         merge_path_hash(&mut self.extensions, delta.extensions.get(PATH_HASH_TAG));
+        merge_fileset(&mut self.extensions, delta.extensions.get(FILESET_TAG));
         self.attributes.merge_mtime(&delta.listing.mtime);
         delta.listing.merged_at.into_iter().for_each(|stamp| self.attributes.common.update_ctime(stamp));
     }
@@ -199,7 +208,9 @@ impl HeaderDelta {
     /// What `operation` changes in the home header of its own inode.
     pub fn from_operation(operation: &Operation) -> Option<Self> {
         let attributes = match &operation.change {
-            Change::File(_) | Change::Directory(_) | Change::ReportUndoneMove { .. } => return None,
+            Change::File(_) | Change::Directory(_) | Change::ReportUndoneMove { .. } | Change::SetPolicy(..) => {
+                return None;
+            }
             Change::DirectoryAttributes(update) => {
                 let mut attributes = Box::<DirectoryAttributes>::default();
                 attributes.apply_update(operation.stamp, update);
@@ -212,7 +223,9 @@ impl HeaderDelta {
                 Box::new(copy_ownership(&AccessRegister::from_union_access(operation.stamp.timestamp, access.clone())))
             }
         };
-        Some(Self { attributes: Some(attributes), ..Self::default() })
+        let mut delta = Self { attributes: Some(attributes), ..Self::default() };
+        merge_fileset(&mut delta.extensions, operation.get_new_fileset());
+        Some(delta)
     }
 
     pub fn from_ownership(ownership: &AccessRegister) -> Self {
@@ -243,6 +256,7 @@ impl HeaderDelta {
     pub fn merge(&mut self, other: Self) {
         self.state = other.state.or(self.state);
         self.merge_path_hash(other.extensions.get(PATH_HASH_TAG));
+        merge_fileset(&mut self.extensions, other.extensions.get(FILESET_TAG));
         self.file_count += other.file_count;
         self.subdirectory_count += other.subdirectory_count;
         self.listing.mtime.merge(&other.listing.mtime);
@@ -264,6 +278,11 @@ fn merge_path_hash(extensions: &mut Extensions, path_hash: Option<PathHash>) {
     if let Some(path_hash) = path_hash.filter(|_| path_hash > extensions.get(PATH_HASH_TAG)) {
         extensions.set(PATH_HASH_TAG, &path_hash);
     }
+}
+
+/// Only the creation of a directory names its fileset.
+fn merge_fileset(extensions: &mut Extensions, fileset: Option<FilesetId>) {
+    fileset.iter().for_each(|fileset| extensions.set(FILESET_TAG, fileset));
 }
 
 fn copy_ownership(ownership: &AccessRegister) -> DirectoryAttributes {

@@ -1,7 +1,7 @@
 //! Row keys and key ranges.
 
 use bytes::{Buf, Bytes};
-use pandofs_crdt::{Collision, Inode, LinkId, Location, Timestamp};
+use pandofs_crdt::{Collision, FilesetId, Inode, LinkId, Location, Timestamp};
 use pandofs_protocol::NameHash;
 use pandofs_storage::HistoryTags;
 use pandofs_transport::SiteId;
@@ -48,7 +48,9 @@ const VACATED_NAME: u8 = 41;
 const TOUCHED: u8 = 42;
 const UNLINKED: u8 = 44;
 const TRUNCATED: u8 = 45;
-const LAST_TAG: u8 = TRUNCATED;
+const USAGE: u8 = 51;
+const POLICY: u8 = 52;
+const LAST_TAG: u8 = POLICY;
 
 /// The rows from which the tree can be read as of an earlier timestamp.
 pub const HISTORY_TAGS: HistoryTags = HistoryTags::new(&[
@@ -117,6 +119,8 @@ pub enum RowKey {
     VacatedName(Location),
     Unlinked(PathHash, NameHash),
     Truncated(Inode),
+    Usage { fileset: FilesetId, uid: u32 },
+    Policy { fileset: FilesetId, register_id: u64 },
 }
 
 impl RowKey {
@@ -190,6 +194,8 @@ impl RowKey {
                 join_fields([&[UNLINKED], &path_hash.0, &name_hash.0.to_be_bytes()])
             }
             Self::Truncated(inode) => encode_prefix(&[TRUNCATED], *inode, &[]),
+            Self::Usage { fileset, uid } => encode_prefix(&[USAGE], fileset.0, &uid.to_be_bytes()),
+            Self::Policy { fileset, register_id } => encode_prefix(&[POLICY], fileset.0, &register_id.to_be_bytes()),
             Self::Counts => join_fields([&[COUNTS]]),
         }
     }
@@ -248,6 +254,12 @@ impl RowKey {
             (SUCCESSOR, []) => Some(Self::Successor(inode)),
             (UNION_SCAN, []) => Some(Self::UnionScan(inode)),
             (TRUNCATED, []) => Some(Self::Truncated(inode)),
+            (USAGE, rest) => {
+                Some(Self::Usage { fileset: FilesetId(inode), uid: u32::from_be_bytes(rest.try_into().ok()?) })
+            }
+            (POLICY, rest) => {
+                Some(Self::Policy { fileset: FilesetId(inode), register_id: u64::from_be_bytes(rest.try_into().ok()?) })
+            }
             (SPLIT, []) => Some(Self::Split(inode)),
             (INACTIVE, []) => Some(Self::Inactive(inode)),
             (REVIVAL, []) => Some(Self::Revival { inode, successor: None }),
@@ -289,6 +301,7 @@ impl RowKey {
                     | UNION_SCAN
                     | SUCCESSOR
                     | PATH_CHANGE
+                    | POLICY
                     | UNPUBLISHED_RESTRICTION)
             )
         )
@@ -512,6 +525,17 @@ pub(crate) mod ranges {
         KeyRange::new(vec![UNLINKED], vec![TRUNCATED + 1])
     }
 
+    /// The `Usage` rows of one fileset, or with `None` all of them.
+    pub fn get_usage_range(fileset: Option<FilesetId>) -> KeyRange {
+        KeyRange::with_prefix(
+            fileset.map_or(join_fields([&[USAGE]]), |fileset| encode_prefix(&[USAGE], fileset.0, &[])),
+        )
+    }
+
+    pub fn get_policy_range() -> KeyRange {
+        KeyRange::with_prefix([POLICY])
+    }
+
     /// The rows that only a newer build writes.
     pub fn get_unknown_range() -> KeyRange {
         KeyRange::new(vec![LAST_TAG + 1], pandofs_storage::get_history_range(&KeyRange::all()).start)
@@ -562,6 +586,8 @@ mod tests {
             RowKey::LoggedMove { slot: 3 },
             RowKey::LoggedMoveCount,
             RowKey::TokenSecret,
+            RowKey::Usage { fileset: FilesetId(inode), uid: 1000 },
+            RowKey::Policy { fileset: FilesetId(inode), register_id: 1 << 33 },
             RowKey::Version { inode, timestamp },
             RowKey::Expiry { changed_at: 9, inode },
             RowKey::Displaced { origin: SiteId(3), time: 9, serial: 4 },

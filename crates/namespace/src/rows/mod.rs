@@ -43,6 +43,8 @@
 //! | `VacatedName` | `29` parent hash name | [`VacatedName`](pandofs_crdt::VacatedName) | the partition of the name |
 //! | `Unlinked` | `2C` path hash of a directory, name hash | [`DiscardedVersion`] | the directory's home, and the partition of the name |
 //! | `Truncated` | `2D` inode | [`DiscardedVersion`] | the inode's home |
+//! | `Usage` | `33` fileset, uid | [`Usage`] of the shard's file records; absent if zero | every data shard |
+//! | `Policy` | `34` fileset, register id | [`PolicyRegister`] | every shard |
 //! | `Inactive` | `04` directory whose header is not live | empty | each partition of the directory |
 //!
 //! `File`, `Tombstone`, `Version`, `Link`, `Directory` and the attributes in `Header` are replicated state. The rest is derived from it,
@@ -66,12 +68,14 @@ use pandofs_chunks::Manifest;
 use pandofs_crdt::{
     DirectoryState, DiscardedMove, Entry, FileKind, FileRecord, Location, NameGroup, StateChange, Timestamp, Version,
 };
+use pandofs_protocol::Usage;
 use pandofs_runtime::codec::{Extensions, decode, encode};
 use pandofs_runtime::probe;
 use pandofs_store::Row;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
+pub use crate::filesets::policies::PolicyRegister;
 use crate::format::fallbacks::RetainedVersion;
 pub use crate::format::fallbacks::decode_displaced_row;
 pub use crate::rewrites::{DiscardedVersion, PathHash, Predecessor};
@@ -109,7 +113,7 @@ pub struct Counts {
     pub tombstone_count: i64,
     /// The visible names beyond one for each visible file record: further hard links, and conflict copies.
     pub extra_name_count: i64,
-    /// `Some(true)` in a value or delta of formats 1 to 3, which lack `extra_name_count`. A delta with `None` keeps the state.
+    /// `Some(true)` in a value or delta of formats 1 to 3, which lack `extra_name_count` and `Usage` rows. A delta with `None` keeps the state.
     pub needs_recount: Option<bool>,
 }
 
@@ -117,8 +121,8 @@ pub struct Counts {
 struct StoredCounts(i64, i64, Extensions);
 
 impl StoredCounts {
-    /// Has the last two fields of [`Counts`].
-    const NAMES_TAG: u8 = 1;
+    /// Has the last two fields of [`Counts`]. Tag 1 had them in a store without `Usage` rows, which therefore needs a recount too.
+    const NAMES_TAG: u8 = 2;
 }
 
 impl From<StoredCounts> for Counts {
@@ -171,6 +175,11 @@ pub fn combine_deltas(key: &[u8], value: Option<&[u8]>, deltas: &[&[u8]]) -> Opt
             let mut counts: Counts = value.map(decode_stored).unwrap_or_default();
             deltas.iter().for_each(|delta| counts.add(decode_stored(delta)));
             Some(encode(&counts))
+        }
+        Some(RowKey::Usage { .. }) => {
+            let mut usage: Usage = value.map(decode_stored).unwrap_or_default();
+            deltas.iter().for_each(|delta| usage += decode_stored(delta));
+            (usage != Usage::default()).then(|| encode(&usage))
         }
         _ => panic!("the row {key:?} takes no deltas"),
     }

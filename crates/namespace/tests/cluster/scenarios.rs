@@ -9,8 +9,10 @@ use pandofs_runtime_sim::Simulation;
 use pandofs_transport::SiteId;
 
 use crate::session::Session;
+use crate::session::to_bytes;
 use crate::tree::{Node, Tree, read_common_tree, read_tree};
 use crate::{isolate_sites, merge_sites, start_cluster};
+use pandofs_protocol::{Call, FilesetCall};
 
 fn find_node<'a>(tree: &'a Tree, path: &str) -> Option<&'a Node> {
     tree.iter().find(|(other, _)| mask_suffix_ids(other) == path).map(|(_, node)| node)
@@ -26,6 +28,13 @@ pub async fn run_command(session: &Session, command: &Command) {
     let tree = read_tree(session).await;
     let get_node = |path| find_node(&tree, path).unwrap();
     let result = match command {
+        Command::MakeFileset { path } => {
+            let (parent, name) = locate_path(&tree, path);
+            session
+                .call(Call::Fileset(FilesetCall::Create { parent, name: to_bytes(name), mode: 0o755 }))
+                .await
+                .map(drop)
+        }
         Command::Pull { .. } => unreachable!("a pull is no call"),
         Command::MakeDirectory { path, mode } => {
             let (parent, name) = locate_path(&tree, path);

@@ -11,6 +11,7 @@ mod conflicts;
 mod create_site;
 mod dev;
 mod documentation;
+mod fileset;
 mod fsck;
 mod incomplete;
 mod init;
@@ -53,6 +54,9 @@ pub enum Command {
     #[command(subcommand)]
     Tag(tag::TagCommand),
     #[command(subcommand)]
+    Fileset(fileset::FilesetCommand),
+    Usage(fileset::UsageCommand),
+    #[command(subcommand)]
     Node(node::NodeCommand),
     #[command(subcommand)]
     Site(site::SiteCommand),
@@ -82,6 +86,8 @@ impl Command {
             Self::Incomplete(command) => command.run(),
             Self::Snapshot(command) => command.run(),
             Self::Tag(command) => command.run(),
+            Self::Fileset(command) => command.run(),
+            Self::Usage(command) => command.run(),
             Self::Node(command) => command.run(),
             Self::Site(command) => command.run(),
             Self::Certificate(command) => command.run(),

@@ -5,6 +5,7 @@
 
 use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
+use std::process;
 use std::{fs, io};
 
 use pandofs_crdt::testing::{self, Command, load_scenarios, mask_suffix_ids};
@@ -31,6 +32,17 @@ fn run_command(root: &Path, command: &Command) -> io::Result<()> {
     let resolve = |path| resolve_path(root, path);
     match command {
         Command::MakeDirectory { path, mode } => fs::DirBuilder::new().mode((*mode).into()).create(resolve(path)),
+        Command::MakeFileset { path } => {
+            let output = process::Command::new(env!("CARGO_BIN_EXE_pandofs"))
+                .args(["fileset", "create"])
+                .arg(resolve(path))
+                .output()?;
+            output
+                .status
+                .success()
+                .then_some(())
+                .ok_or_else(|| io::Error::other(String::from_utf8_lossy(&output.stderr)))
+        }
         Command::Pull { .. } => unreachable!("a pull is no call"),
         Command::Create { path, content } | Command::Write { path, content } => fs::write(resolve(path), content),
         Command::Remove { path } if resolve(path).is_dir() => fs::remove_dir(resolve(path)),

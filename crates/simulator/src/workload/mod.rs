@@ -3,6 +3,7 @@
 mod appends;
 mod attributes;
 mod contention;
+mod filesets;
 mod ledger;
 mod observers;
 mod races;
@@ -14,7 +15,7 @@ mod updates;
 
 use std::time::Duration;
 
-use futures_util::future::{OptionFuture, join, join_all, join3, join5};
+use futures_util::future::{OptionFuture, join, join_all, join3, join4, join5};
 pub use ledger::Ledgers;
 use pandofs_client::{Client, Credentials, Error, File, Inode, LeasePolicy, NamespaceError, OpenOptions};
 use pandofs_progress::wait_for_replication;
@@ -26,6 +27,7 @@ use pandofs_transport::{ShardId, SiteId};
 use self::appends::Appends;
 use self::attributes::AttributeRaces;
 use self::contention::Contention;
+use self::filesets::Handovers;
 use self::observers::Observers;
 use self::races::Races;
 use self::register::Register;
@@ -53,6 +55,7 @@ pub struct Workloads {
     attributes: AttributeRaces,
     observers: Observers,
     unions: Unions,
+    handovers: Handovers,
     register: Option<Register>,
     updates: Option<Updates>,
 }
@@ -81,6 +84,7 @@ impl Workloads {
         let attributes = AttributeRaces::create(&simulation, &clients).await;
         let (observers, unions) =
             join(Observers::create(&simulation, &clients), Unions::create(&simulation, &clients)).await;
+        let handovers = Handovers::create(&simulation, &clients[0]).await;
         let register = OptionFuture::from(scenario.register_site.map(|site| Register::create(cluster, site))).await;
         let is_site_lost = scenario.site_change == Some(SiteChange::Loss);
         let updates = OptionFuture::from(is_site_lost.then(|| Updates::create(&simulation, &clients[0]))).await;
@@ -108,6 +112,7 @@ impl Workloads {
             attributes,
             observers,
             unions,
+            handovers,
             register,
             updates,
         }
@@ -121,10 +126,12 @@ impl Workloads {
         let contention_schedule = create_schedule(&[0, 8, 16, 24]);
         let append_schedule = create_schedule(&[0, 2, 6]);
         let union_schedule = create_schedule(&[0, 0, 3, 6, 9]);
+        let handover_schedule = create_schedule(&[0, 0, 2, 5]);
         let run_client = async |(index, client)| {
             let contention = contention_schedule.run_steps(|| self.contention.run_step(client, true));
             let unions = union_schedule.run_steps(|| self.unions.run_step(client, index));
-            join3(contention, unions, append_schedule.run_steps(|| self.appends.run_step(client))).await
+            let handovers = handover_schedule.run_steps(|| self.handovers.run_step(client));
+            join4(contention, unions, handovers, append_schedule.run_steps(|| self.appends.run_step(client))).await
         };
         let run_ledger = |index| ledger_schedule.run_steps(move || self.ledgers.run_step(index, recorder));
         let ledgers = join_all((0..self.ledgers.get_count()).map(run_ledger));
@@ -187,6 +194,7 @@ impl Workloads {
         self.unions.check_final_files(&trees[0]);
         self.revivals.check_final_files(&trees[0]);
         self.attributes.check_final_attributes(&self.clients).await;
+        self.handovers.check_final_files(&trees[0], &self.clients).await;
         Updates::check_final_files(&trees[0]);
     }
 }
@@ -253,8 +261,13 @@ fn generate_line(random: &Simulation, label: impl std::fmt::Display) -> String {
     format!("{label} {}\n", ".".repeat(random.choose(&CONTENT_LENGTHS)))
 }
 
+/// One in two is a fileset, whose boundary and usage `fsck` then checks in each state of the workload.
 async fn create_top_directory(client: &Client, name: &str) -> Inode {
-    client.create_directory(Inode::ROOT, name.as_bytes(), 0o755).await.expect("no fault is injected yet").inode
+    let result = match client.get_runtime().generate_random() % 2 {
+        0 => client.create_directory(Inode::ROOT, name.as_bytes(), 0o755).await,
+        _ => client.create_fileset(Inode::ROOT, name.as_bytes(), 0o755).await,
+    };
+    result.expect("no fault is injected yet").inode
 }
 
 /// Appends `line` to a file, or replaces its content if `truncate` is set.

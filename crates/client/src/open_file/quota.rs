@@ -1,0 +1,63 @@
+//! Refuses an edit that would exceed a quota, so that `write` reports it and the bytes before it can be saved.
+//!
+//! The node decides at the commit. Several files that grow at once can therefore still be refused there.
+
+use std::ops::Range;
+use std::sync::atomic::Ordering;
+
+use pandofs_protocol::{Call, FilesetCall};
+
+use super::APPEND;
+use super::acquisition::Caller;
+use super::buffer::Buffer;
+use super::shared_file::SharedBuffer;
+use crate::Error;
+use crate::error::expect_reply;
+
+/// An edit starts before the length of its append is known. No request of the kernel is longer.
+const ASSUMED_APPEND_BYTES: u64 = 1 << 20;
+/// A file grows by at most this much on one answer, because other files use the same room.
+const CHECK_INTERVAL_BYTES: u64 = 64 << 20;
+
+impl SharedBuffer {
+    /// See [`OpenFile::unchecked_size`](pandofs_protocol::OpenFile::unchecked_size).
+    pub fn set_unchecked_size(&self, size: Option<u64>) {
+        self.unchecked_size.store(size.unwrap_or(u64::MAX), Ordering::Relaxed);
+    }
+
+    /// Whether writing `length` bytes at `offset`, or at the end, must ask for the size limit first.
+    pub fn needs_size_limit(&self, offset: Option<u64>, length: u64) -> bool {
+        let unchecked_size = self.unchecked_size.load(Ordering::Relaxed);
+        unchecked_size != u64::MAX && {
+            let size = self.get_attributes().size;
+            offset.unwrap_or(size).saturating_add(length) > unchecked_size.max(size)
+        }
+    }
+}
+
+/// The offset and the length for an edit that [replaces](super::File::start_edit) `range`.
+pub(super) fn describe_growth(range: &Range<u64>) -> (Option<u64>, u64) {
+    match range.end {
+        _ if *range == APPEND => (None, ASSUMED_APPEND_BYTES),
+        u64::MAX => (Some(range.start), 0),
+        end => (Some(end), 0),
+    }
+}
+
+impl Buffer {
+    /// The largest size that the quotas now allow.
+    pub async fn fetch_size_limit(&self, caller: &Caller) -> Result<u64, Error> {
+        let call = Call::Fileset(FilesetCall::GetSizeLimit { inode: self.get_inode() });
+        let limit = loop {
+            // The node reads the stored size and then the usage, so a commit between those would count twice.
+            let (was_committing, change_count) = (self.is_committing.get(), self.base_change_count.get());
+            let limit = expect_reply!(caller.client.send_call(call.clone()).await?, SizeLimit)?;
+            if self.base_change_count.get() == change_count && was_committing == self.is_committing.get() {
+                break limit;
+            }
+        };
+        let next_check = self.editor.get_size().saturating_add(CHECK_INTERVAL_BYTES);
+        self.shared.set_unchecked_size((limit != u64::MAX).then_some(limit.min(next_check)));
+        Ok(limit)
+    }
+}

@@ -1,0 +1,190 @@
+//! The calls that create a fileset and change its policy, and what filesets require of all other calls.
+//!
+//! An administrator is exempt from quotas and from the writer, as are the calls that a node makes by itself. The recovery after
+//! the loss of a site must be able to restore every file.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use pandofs_crdt::{Call, Change, FileChange, FileKind, Location, Plan, Timestamp};
+use pandofs_protocol::{
+    Attributes, Error, FilesetCall, FilesetId, FilesetUsage, MAX_POLICY_SETTING_COUNT, NameHash, Policy, PolicySetting,
+    Redirect, Reply, Usage, Writer,
+};
+use pandofs_store::LockMode;
+
+use super::{CallResult, Mutation};
+use crate::filesets::budget::{Verdict, list_limited_uids};
+use crate::filesets::counters::{Charge, Charges};
+use crate::filesets::policies::{create_policy_operation, create_policy_write};
+use crate::locks::get_policy_lock;
+use crate::service::Failure;
+use crate::stream::{Annotations, encode_operation};
+
+/// What one call needs to know of the usage, across its runs.
+#[derive(Default)]
+pub(super) struct QuotaState {
+    /// The monotonic time at which the call has first needed a measurement.
+    pub waiting_since: Option<Duration>,
+    /// Set if the last run can continue only after a measurement of this fileset.
+    pub required_measurement: Option<FilesetId>,
+    /// What the run has been admitted to add. One call can change several files.
+    pub changes: BTreeMap<FilesetId, FilesetUsage>,
+}
+
+impl Mutation<'_, '_> {
+    pub(super) fn run_fileset_call(&mut self, call: &FilesetCall) -> CallResult<Reply> {
+        match call {
+            FilesetCall::Create { parent, name, mode } => {
+                self.create_fileset(Location::new(*parent, name.clone()), *mode).map(Reply::Attributes)
+            }
+            FilesetCall::SetPolicy { fileset, settings, expected_writer } => {
+                self.set_policy(*fileset, settings, *expected_writer).map(Reply::Policy)
+            }
+            _ => unreachable!("{call:?} is not a mutation"),
+        }
+    }
+
+    /// A fileset is outside the policy of the one around it, so only root may create one where that restricts anything.
+    fn create_fileset(&mut self, location: Location, mode: u16) -> CallResult<Attributes> {
+        let slot = self.look_up_slot(&location)?;
+        slot.check_insertable(self.user)?;
+        let policy = self.state.find_policy(self.shard, slot.fileset);
+        if !self.user.is_root() && policy.is_some_and(|policy| policy.has_restrictions()) {
+            return Err(Error::NotPermitted.into());
+        }
+        let ownership = self.user.create_ownership(slot.directory, FileKind::Directory, mode);
+        self.insert_directory_or_fileset(location, ownership, Vec::new(), true)
+    }
+
+    fn set_policy(
+        &mut self,
+        fileset: FilesetId,
+        settings: &[PolicySetting],
+        expected_writer: Option<Timestamp>,
+    ) -> CallResult<Policy> {
+        let is_valid = |setting: &PolicySetting| match *setting {
+            PolicySetting::Writer(Writer::Site(site) | Writer::HandoverTo(site)) => {
+                fileset != FilesetId::ROOT && site.to_index() < self.state.site_names.len()
+            }
+            _ => true,
+        };
+        if !self.user.is_root() {
+            return Err(Error::NotPermitted.into());
+        } else if settings.len() > MAX_POLICY_SETTING_COUNT || !settings.iter().all(is_valid) {
+            return Err(Error::InvalidArgument.into());
+        }
+        let shards = Vec::from_iter(self.service.store.router.layout.list_shards());
+        let lock = |&shard| self.transaction.lock(shard, get_policy_lock(fileset), LockMode::Exclusive);
+        let locks = shards.iter().map(lock).fold(Ok(()), Result::and);
+        let header = self.lock_home_header(fileset.0, LockMode::Shared)?;
+        if !header.is_visible() || header.get_fileset() != fileset {
+            return Err(Error::StaleInode.into());
+        }
+        locks?;
+        let mut policy =
+            self.state.find_policy(self.shard, fileset).map_or(Policy::new(fileset), |each| (*each).clone());
+        if expected_writer.is_some() && expected_writer != policy.writer_changed_at {
+            return Err(Error::WriterChanged.into());
+        }
+        let mut stamp = self.state.create_stamp(self.transaction.get_timestamp());
+        for &setting in settings {
+            stamp.timestamp.sequence += 1;
+            policy.apply_setting(stamp.timestamp, setting);
+            let operation = create_policy_operation(stamp, fileset, setting);
+            let payload = encode_operation(&operation, &Annotations::default(), false);
+            for &shard in &shards {
+                self.transaction.write(shard, create_policy_write(fileset, (stamp.timestamp, setting)));
+                self.transaction.publish(shard, payload.clone(), None);
+            }
+        }
+        Ok(policy)
+    }
+
+    /// The fileset of the entries of `location.parent`.
+    pub(super) fn lock_parent_fileset(&mut self, location: &Location) -> CallResult<FilesetId> {
+        Ok(self.lock_partition(location.parent, NameHash::compute(&location.name))?.header.get_fileset())
+    }
+
+    /// Puts the files that `plan` creates into the filesets of their parents, and checks it against the policies.
+    pub(super) fn apply_filesets(&mut self, call: &Call, plan: &mut Plan) -> CallResult<()> {
+        for index in 0..plan.operations.len() {
+            if let Change::File(FileChange::Create { location, .. }) = &plan.operations[index].change
+                && let Some(fileset) = self.lock_parent_fileset(location)?.to_stored()
+            {
+                plan.assign_fileset(plan.operations[index].inode, fileset);
+            }
+        }
+        for index in 0..self.headers.len() {
+            self.check_writer(self.headers[index].header.get_fileset())?;
+        }
+        plan.files.iter().try_for_each(|update| self.check_writer(update.after.get_fileset()))?;
+        let has_policy = |fileset| self.state.find_policy(self.shard, fileset).is_some();
+        if matches!(call, Call::CreateFile { .. } | Call::SetFileAttributes { .. })
+            && plan.files.iter().any(|update| has_policy(update.after.get_fileset()))
+        {
+            let mut charges = Charges::default();
+            plan.files.iter().for_each(|update| charges.add_update(update));
+            self.check_quotas(charges.list_charges())?;
+        }
+        Ok(())
+    }
+
+    /// Fails unless this site may change `fileset`, which then holds until the transaction ends.
+    pub(super) fn check_writer(&mut self, fileset: FilesetId) -> CallResult<()> {
+        if fileset == FilesetId::ROOT || self.user.is_administrator {
+            return Ok(());
+        }
+        self.transaction.lock(self.shard, get_policy_lock(fileset), LockMode::Shared)?;
+        Ok(self.state.check_writer(self.shard, fileset, self.service.store.site)?)
+    }
+
+    /// A directory is not counted, but it is refused where a further file would be.
+    pub(super) fn check_directory_quota(&mut self, fileset: FilesetId, uid: u32) -> CallResult<()> {
+        self.check_quotas([Charge { fileset, uid, usage: Usage::from_file_size(0) }])
+    }
+
+    /// Checks that a file of `uid` can change its size from `old_size` to `new_size`.
+    pub(super) fn check_size_quota(
+        &mut self,
+        fileset: FilesetId,
+        uid: u32,
+        old_size: u64,
+        new_size: u64,
+    ) -> CallResult<()> {
+        let usage = Usage { bytes: i128::from(new_size) - i128::from(old_size), file_count: 0 };
+        self.check_quotas([Charge { fileset, uid, usage }])
+    }
+
+    /// `charges` are in one fileset. They count for the later checks of this run, unless they are refused.
+    fn check_quotas(&mut self, charges: impl IntoIterator<Item = Charge>) -> CallResult<()> {
+        let mut charges = charges.into_iter().peekable();
+        let policy = charges.peek().and_then(|charge| self.state.find_policy(self.shard, charge.fileset));
+        let Some(policy) = policy.filter(|_| !self.user.is_administrator) else { return Ok(()) };
+        let (mut change, mut sum) =
+            (FilesetUsage::default(), self.quota.changes.get(&policy.fileset).cloned().unwrap_or_default());
+        for Charge { uid, usage, .. } in charges {
+            change.add_usage(uid, usage);
+            sum.add_usage(uid, usage);
+        }
+        let now = self.service.store.router.runtime.get_monotonic_time();
+        let verdict = match self.state.budgets.borrow_mut().get_mut(&policy.fileset) {
+            _ if list_limited_uids(&policy, &change).next().is_none() => Verdict::Admitted,
+            Some(budget) => budget.admit_change(&policy, &sum, self.quota.waiting_since, now),
+            None => Verdict::NeedsMeasurement,
+        };
+        match verdict {
+            Verdict::Admitted => {
+                self.quota.changes.insert(policy.fileset, sum);
+                Ok(())
+            }
+            Verdict::Refused => Err(Error::QuotaExceeded.into()),
+            // A redirect records no reply, so the request can run again.
+            Verdict::NeedsMeasurement => {
+                self.quota.waiting_since.get_or_insert(now);
+                self.quota.required_measurement = Some(policy.fileset);
+                Err(Failure::Redirect(Redirect::Topology))
+            }
+        }
+    }
+}

@@ -1,0 +1,51 @@
+# Filesets, quotas and the writing site
+
+One `dd` could fill every site, and nothing named its user. Tools with lock files could be run at two sites at once. Both need a
+property of a subtree, which is hard in a tree whose directories move concurrently. None of the rejected options below was prototyped.
+
+## What a quota is attached to
+
+| Option | Result |
+|---|---|
+| Any directory, with recursive sums | Each write changes all ancestors, and each merged move transfers a sum that is itself still changing. A popped cycle would move it back. |
+| An id that each inode inherits for life, with `EXDEV` at the boundary | **Chosen.** Every placement of an inode is in one fileset, so no merge rule changes. |
+
+The id is the inode of the top directory, so it needs no allocator. That directory gets an access class of its own, and so unites with nothing.
+
+The id travels as an extension of the creating operation. A further operation would have doubled the stream items of a create, and a new variant of
+`Create` would have changed every match on it. The root fileset omits the id, so data of earlier formats is in it without a rewrite.
+
+## Counters
+
+Usage is derived state, like entries: `write_file` subtracts the record before and adds the record after. A commit or a part of a merge
+step writes one delta for each fileset and owner. Nothing is replicated, so the counters cannot diverge from the records of their site.
+
+- **Sizes, not allocated bytes.** Allocated bytes need a decoded manifest for each changed record, and a client could not tell from the size whether a write fits.
+- **Conflict copies count for the owner of their file.** A record with many versions is loaded in part, so a change of owner now loads all versions.
+- **Directories do not count.** Their owner is changed by deltas on several partitions and members, so there is no one place that sees it before and after.
+- Shards of earlier formats are counted by the task that already recounts their names.
+
+## Enforcement
+
+The usage of a fileset is a sum over all shards. Reading it for each call costs a message for each shard. A periodic sum is free, but lets a
+fast job pass a small quota many times over, and refuses a user who has just deleted files. Escrow, in which each shard owns a part of the room, is
+exact but needs logged transfers between shards. The chosen rule is in `filesets/budget.rs`: an old sum admits only a small share of the room, and only a
+current one refuses. Sequential calls then stop exactly at a small quota, and calls far from a quota send nothing.
+
+Refusing only at the commit would discard up to 64 MiB that `write` had accepted, and a shell ignores the error of `close`. So the reply to an open tells the client
+up to which size it need not ask.
+
+## Policies
+
+Hidden extended attributes of the top directory would have replicated for free, but only one shard would know them, and 4,000 user quotas would
+make a header that each call in that directory decodes. Instead each setting is a register on every shard. A change is rare, and a check is a lookup in memory.
+
+A handover waits for all sites, not only for the two writers. With only those, two commands at different sites could each miss the other's first step, and enable
+two writers. The root fileset has no writer, so that calls outside filesets take no policy lock.
+
+## Open points
+
+- `--priority low` and `--snapshots off` are refused. Each needs a further `PolicySetting`. Attachments would have to carry the fileset, and the collector to ignore history rows by it.
+- A measurement returns the counters of all users of a fileset. With thousands of users on many shards it should return the total and the users with quotas.
+- The `Policy` rows of a deleted fileset are never purged.
+- A mount that has a file open for reading can open it for writing at a site that is not the writer. The first `write` then gets `EROFS`. `access` does not consider the writer.

@@ -9,7 +9,7 @@ use pandofs_client::{Client, Inode};
 use pandofs_runtime_sim::Simulation;
 
 use super::tree::NamedFile;
-use super::{Effect, FILE_MODE, create_top_directory, generate_line, write_line};
+use super::{Effect, FILE_MODE, create_top_directory_or_fileset, generate_line, write_line};
 use crate::random::Random;
 
 pub struct Appends {
@@ -20,7 +20,7 @@ pub struct Appends {
 
 impl Appends {
     pub async fn create(random: &Simulation, client: &Client) -> Self {
-        let directory = create_top_directory(client, "appends").await;
+        let directory = create_top_directory_or_fileset(client, "appends").await;
         client.create_file(directory, b"log", FILE_MODE, b"").await.expect("no fault is injected yet");
         Self { random: random.clone(), directory, lines: RefCell::default() }
     }

@@ -6,7 +6,7 @@ use futures_util::future::join_all;
 use pandofs_client::{AttributeChanges, Client, Error, FileTime, Inode, NamespaceError};
 use pandofs_runtime_sim::Simulation;
 
-use super::{Effect, FILE_MODE, create_top_directory, write_line};
+use super::{Effect, FILE_MODE, create_top_directory_or_fileset, write_line};
 use crate::random::Random;
 
 const PRIVATE_MODE: u16 = 0o700;
@@ -28,12 +28,12 @@ pub struct AttributeRaces {
 
 impl AttributeRaces {
     pub async fn create(random: &Simulation, clients: &[Client]) -> Self {
-        let parent = create_top_directory(&clients[0], "access").await;
+        let parent = create_top_directory_or_fileset(&clients[0], "access").await;
         let file = clients[0].create_file(parent, b"file", FILE_MODE, b"").await.expect("no fault is injected yet");
         Self {
             random: random.clone(),
             objects: [file.inode, parent].map(|inode| (inode, Cell::new(Effect::NotApplied))),
-            listed_directory: create_top_directory(&clients[0], "listed").await,
+            listed_directory: create_top_directory_or_fileset(&clients[0], "listed").await,
             samples: clients.iter().map(|_| RefCell::default()).collect(),
         }
     }

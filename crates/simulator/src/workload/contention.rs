@@ -13,7 +13,7 @@ use pandofs_client::{
 use pandofs_runtime_sim::Simulation;
 
 use super::tree::NamedFile;
-use super::{Effect, FILE_MODE, create_top_directory, generate_line, write_line};
+use super::{Effect, FILE_MODE, create_top_directory_or_fileset, generate_line, write_line};
 use crate::random::Random;
 
 const PERMANENT_PREFIX: &str = "permanent-";
@@ -99,7 +99,7 @@ async fn remove_entry(client: &Client, parent: Inode, entry: &DirectoryEntry, de
 
 impl Contention {
     pub async fn create(random: &Simulation, client: &Client) -> Self {
-        let root = create_top_directory(client, "contention").await;
+        let root = create_top_directory_or_fileset(client, "contention").await;
         for path in ["contention/a", "contention/b"] {
             let directory = client.create_directories(path.as_bytes(), 0o755).await.expect("no fault is injected yet");
             client.create_file(directory, b"c", FILE_MODE, b"").await.expect("no fault is injected yet");

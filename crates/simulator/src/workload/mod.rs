@@ -261,13 +261,16 @@ fn generate_line(random: &Simulation, label: impl std::fmt::Display) -> String {
     format!("{label} {}\n", ".".repeat(random.choose(&CONTENT_LENGTHS)))
 }
 
-/// One in two is a fileset, whose boundary and usage `fsck` then checks in each state of the workload.
 async fn create_top_directory(client: &Client, name: &str) -> Inode {
-    let result = match client.get_runtime().generate_random() % 2 {
-        0 => client.create_directory(Inode::ROOT, name.as_bytes(), 0o755).await,
-        _ => client.create_fileset(Inode::ROOT, name.as_bytes(), 0o755).await,
-    };
-    result.expect("no fault is injected yet").inode
+    client.create_directory(Inode::ROOT, name.as_bytes(), 0o755).await.expect("no fault is injected yet").inode
+}
+
+/// For a workload that moves nothing out of the directory. One in two is a fileset, whose boundary and usage `fsck` then checks.
+async fn create_top_directory_or_fileset(client: &Client, name: &str) -> Inode {
+    if client.get_runtime().generate_random().is_multiple_of(2) {
+        return create_top_directory(client, name).await;
+    }
+    client.create_fileset(Inode::ROOT, name.as_bytes(), 0o755).await.expect("no fault is injected yet").inode
 }
 
 /// Appends `line` to a file, or replaces its content if `truncate` is set.

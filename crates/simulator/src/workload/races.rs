@@ -9,7 +9,7 @@ use pandofs_runtime::probe;
 use pandofs_runtime_sim::Simulation;
 
 use super::tree::NamedFile;
-use super::{Effect, FILE_MODE, close_file, create_top_directory};
+use super::{Effect, FILE_MODE, close_file, create_top_directory_or_fileset};
 use crate::random::Random;
 
 const MAX_CALL_DELAY: Duration = Duration::from_millis(300);
@@ -34,7 +34,7 @@ pub struct Races {
 
 impl Races {
     pub async fn create(random: &Simulation, clients: &[Client]) -> Self {
-        let (directory, mut races) = (create_top_directory(&clients[0], "races").await, Vec::new());
+        let (directory, mut races) = (create_top_directory_or_fileset(&clients[0], "races").await, Vec::new());
         for index in 0..random.choose(&[0, 3, 6]) {
             let (editor, remover, name) = (random.choose(clients), random.choose(clients), format!("race-{index}"));
             if editor.get_site() != remover.get_site() {

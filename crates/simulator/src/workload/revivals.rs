@@ -10,7 +10,7 @@ use pandofs_client::{Client, File, Inode, OpenOptions};
 use pandofs_runtime_sim::Simulation;
 
 use super::tree::NamedFile;
-use super::{Effect, FILE_MODE, create_top_directory, generate_line};
+use super::{Effect, FILE_MODE, create_top_directory_or_fileset, generate_line};
 use crate::random::Random;
 
 const LINE_PREFIX: &str = "revival-";
@@ -24,7 +24,7 @@ pub struct Revivals {
 
 impl Revivals {
     pub async fn create(random: &Simulation, client: &Client) -> Self {
-        let directory = create_top_directory(client, "revivals").await;
+        let directory = create_top_directory_or_fileset(client, "revivals").await;
         let file = client.create_file(directory, b"log", FILE_MODE, b"").await.expect("no fault is injected yet");
         Self { random: random.clone(), directory, inode: file.inode, lines: RefCell::default() }
     }

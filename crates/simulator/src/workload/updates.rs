@@ -12,7 +12,7 @@ use pandofs_runtime::probe;
 use pandofs_runtime_sim::Simulation;
 
 use super::tree::NamedFile;
-use super::{CHUNKED_LENGTH, FILE_MODE, create_top_directory};
+use super::{CHUNKED_LENGTH, FILE_MODE, create_top_directory_or_fileset};
 use crate::random::Random;
 
 const DIRECTORY_NAME: &str = "updates";
@@ -76,7 +76,7 @@ fn get_path(index: usize, relative_path: &str) -> Vec<u8> {
 impl Updates {
     pub async fn create(random: &Simulation, client: &Client) -> Self {
         let this = Self { random: random.clone() };
-        create_top_directory(client, DIRECTORY_NAME).await;
+        create_top_directory_or_fileset(client, DIRECTORY_NAME).await;
         let create_file = async |index| {
             let directory = client.create_directories(&get_path(index, "d"), 0o755).await?;
             let name = format!("{FILE_PREFIX}{index}");

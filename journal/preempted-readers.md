@@ -32,8 +32,16 @@ A node remembers at least the last 256 threads that have opened it or sent a req
 them has sent a request, is not runnable, or has run for 200 µs by `/proc/TID/schedstat`. A sleeping reader costs one read of `/proc`. Appends pay
 nothing unless the last page has been read since the previous one, and reads pay nothing.
 
+## Threads that have sent no request
+
+A review objected that a thread pool reads through one descriptor, so a thread can be unknown. Searching the descendants of the known threads would
+miss a descriptor that was passed over a socket, and needs a search of `/proc` anyway. So the mount searches all processes for runnable threads that
+have the node open. That costs a read of `/proc` for each thread of the host, which is too much for each line of a log that `tail -f` follows.
+For a second after such a search, the attributes therefore get no timeout. Each `read` then names its thread, and further appends need no search.
+A reader outside the mount's PID namespace cannot be found, and gets a direct handle.
+
 ## What remains
 
-- The mount does not know a thread outside its PID namespace, or one that has only read cached pages through another thread's descriptor.
-  Such a read sends no request, so only the first and the fifth option cover it.
+- Before Linux 6.6, a direct handle cannot be mapped, so a reader outside the mount's PID namespace keeps the page cache. So does one that has received
+  its descriptor from inside.
 - A truncation cannot drop the last page while that can have stores. The kernel then zeroes it under a running read, as on ext4.

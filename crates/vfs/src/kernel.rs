@@ -58,6 +58,9 @@ pub trait Kernel {
     /// inode lock, and for locked pages.
     fn probe_write_backs(&self, node: NodeId, range: Range<u64>) -> ControlCall<()>;
 
+    /// The runnable threads of the processes that have `node` open. It can take tens of milliseconds.
+    fn list_runnable_openers(&self, node: NodeId) -> KernelCall<Vec<u32>>;
+
     /// The processor time that each of `threads` has had, or `None` if it is not runnable.
     fn read_run_times(&self, threads: Vec<u32>) -> KernelCall<Vec<Option<Duration>>>;
 

@@ -193,6 +193,11 @@ impl Kernel for SelfCalls {
         })
     }
 
+    fn list_runnable_openers(&self, node: NodeId) -> KernelCall<Vec<u32>> {
+        let mount_paths = self.directory.mount_paths.clone();
+        Box::pin(self.directory.pool.start_job(move || run_times::list_runnable_openers(node, &mount_paths)))
+    }
+
     fn read_run_times(&self, threads: Vec<u32>) -> KernelCall<Vec<Option<Duration>>> {
         Box::pin(self.directory.pool.start_job(move || threads.into_iter().map(run_times::read_run_time).collect()))
     }

@@ -3,6 +3,39 @@
 use std::fs;
 use std::time::Duration;
 
+use crate::mount_paths::MountPaths;
+use crate::nodes::NodeId;
+use crate::working_directories::scan::{list_numbers, read_linked_node};
+
+pub(super) fn list_runnable_openers(node: NodeId, mount_paths: &MountPaths) -> Vec<u32> {
+    let list_threads = |process| {
+        let is_runnable = |&thread: &u32| read_run_time(thread).is_some();
+        let threads = Vec::from_iter(list_numbers(&format!("/proc/{process}/task")).filter(is_runnable));
+        has_open_node(*threads.first()?, node, mount_paths).then_some(threads)
+    };
+    let processes = list_numbers("/proc").filter(|&process| process != std::process::id());
+    processes.filter_map(list_threads).flatten().collect()
+}
+
+/// It follows only the descriptors of this mount, because one of another network file system could block.
+fn has_open_node(thread: u32, node: NodeId, mount_paths: &MountPaths) -> bool {
+    let read_file = |name: &str| {
+        String::from_utf8_lossy(&fs::read(format!("/proc/{thread}/{name}")).unwrap_or_default()).into_owned()
+    };
+    let parse_mount_id = |line: &str| {
+        let mut fields = line.split(' ');
+        let (id, (major, minor)) = (fields.next()?, fields.nth(1)?.split_once(':')?);
+        mount_paths.has_device(major.parse().ok()?, minor.parse().ok()?).then(|| format!("mnt_id:\t{id}"))
+    };
+    let mount_ids = Vec::from_iter(read_file("mountinfo").lines().filter_map(parse_mount_id));
+    let is_on_mount = |descriptor: &u32| {
+        read_file(&format!("fdinfo/{descriptor}")).lines().any(|line| mount_ids.iter().any(|id| id == line))
+    };
+    !mount_ids.is_empty()
+        && (list_numbers(&format!("/proc/{thread}/fd")).filter(is_on_mount))
+            .any(|descriptor| read_linked_node(format!("/proc/{thread}/fd/{descriptor}")) == Some(node))
+}
+
 /// The processor time that `thread` has had. `None` unless it is runnable, and visible to this process.
 pub(super) fn read_run_time(thread: u32) -> Option<Duration> {
     let status = fs::read(format!("/proc/{thread}/status")).ok()?;

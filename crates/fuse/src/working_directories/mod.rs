@@ -4,7 +4,7 @@
 //! whether a working directory or an ancestor has moved, and then makes that lookup itself. It also leases each working
 //! directory like an open one, so that its attributes outlast its removal. See `journal/working-directories.md`.
 
-mod scan;
+pub(crate) mod scan;
 
 use std::cell::{Cell, RefCell};
 use std::rc::Rc;

@@ -26,10 +26,14 @@ struct NodeHandle {
 pub(super) fn scan_processes(mount_points: &[PathBuf]) -> (HashMap<NodeId, u32>, Duration) {
     let get_run_time = || clock_gettime(ClockId::CLOCK_THREAD_CPUTIME_ID).map(Duration::from).unwrap_or_default();
     let start_time = get_run_time();
-    let entries = std::fs::read_dir("/proc").into_iter().flatten().flatten();
-    let process_ids = entries.filter_map(|entry| entry.file_name().to_str()?.parse().ok());
-    let processes = process_ids.filter_map(|id| Some((read_working_node(id, mount_points)?, id))).collect();
+    let processes = list_numbers("/proc").filter_map(|id| Some((read_working_node(id, mount_points)?, id))).collect();
     (processes, get_run_time().saturating_sub(start_time))
+}
+
+/// The processes, threads or descriptors in a `directory` of `/proc`.
+pub(crate) fn list_numbers(directory: &str) -> impl Iterator<Item = u32> + use<> {
+    let entries = std::fs::read_dir(directory).into_iter().flatten().flatten();
+    entries.filter_map(|entry| entry.file_name().to_str()?.parse().ok())
 }
 
 /// It sends no request to the mount.
@@ -38,6 +42,11 @@ pub(super) fn read_working_node(process_id: u32, mount_points: &[PathBuf]) -> Op
     let target = std::fs::read_link(&link).ok()?;
     // Following the link into another network file system could block.
     mount_points.iter().find(|mount_point| target.starts_with(mount_point))?;
+    read_linked_node(link)
+}
+
+/// The node to which `link`, which is in `/proc`, leads on a FUSE mount.
+pub(crate) fn read_linked_node(link: String) -> Option<NodeId> {
     let path = CString::new(link).ok()?;
     let (mut handle, mut mount_id) = (NodeHandle::default(), 0);
     handle.byte_count = size_of_val(&handle.words) as libc::c_uint;

@@ -87,6 +87,11 @@ impl Kernel for FakeKernel {
         })
     }
 
+    fn list_runnable_openers(&self, _: NodeId) -> KernelCall<Vec<u32>> {
+        let threads = self.0.upgrade().map(|mount| Vec::from_iter(mount.preempted_threads.borrow().iter().copied()));
+        Box::pin(std::future::ready(threads.unwrap_or_default()))
+    }
+
     fn read_run_times(&self, threads: Vec<u32>) -> KernelCall<Vec<Option<Duration>>> {
         let is_preempted =
             |thread| self.0.upgrade().is_some_and(|mount| mount.preempted_threads.borrow().contains(thread));

@@ -111,12 +111,14 @@ impl Descriptor {
     }
 
     /// `pread` of the first page, by a thread that is preempted for `duration` between taking the page and reading the size.
-    pub async fn read_with_preemption(&self, duration: Duration) -> Result<Vec<u8>, Error> {
+    /// With `is_other_thread`, that is not the thread which has sent the requests.
+    pub async fn read_with_preemption(&self, duration: Duration, is_other_thread: bool) -> Result<Vec<u8>, Error> {
+        let thread = if is_other_thread { u32::MAX } else { self.thread };
         self.update_attributes().await?;
         let mut bytes = self.fill_page(0).await?.data.borrow().clone().expect("it was filled");
-        self.mount.preempted_threads.borrow_mut().insert(self.thread);
+        self.mount.preempted_threads.borrow_mut().insert(thread);
         self.mount.client.get_runtime().sleep(duration).await;
-        self.mount.preempted_threads.borrow_mut().remove(&self.thread);
+        self.mount.preempted_threads.borrow_mut().remove(&thread);
         bytes.truncate(self.get_cached_size() as usize);
         Ok(bytes)
     }

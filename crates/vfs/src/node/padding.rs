@@ -10,9 +10,19 @@ const FIRST_CHECK_INTERVAL: Duration = Duration::from_micros(500);
 const MAX_CHECK_INTERVAL: Duration = Duration::from_millis(8);
 
 impl Node {
+    pub fn limit_attribute_lease(&self, lease: Duration) -> Duration {
+        self.state.borrow_mut().padding.limit_attribute_lease(lease, self.get_time())
+    }
+
     /// Call after the last page has been dropped, while fills are suspended. It needs no timeout, because it waits only for
     /// threads that are runnable.
     pub(super) async fn wait_for_padding_holders(&self) {
+        let needs_search = self.state.borrow_mut().padding.start_size_change(self.get_time());
+        if needs_search && self.has_handle(|id| !id.is_direct()) {
+            self.mount.kernel.expire_attributes(self.id);
+            let threads = self.mount.kernel.list_runnable_openers(self.id).await;
+            self.state.borrow_mut().padding.finish_search(threads, self.get_time());
+        }
         let is_edit_running = self.get_state().pages.has_activity(Activity::Edit);
         let mut holders = self.get_state().padding.list_holders(is_edit_running);
         let mut interval = FIRST_CHECK_INTERVAL;

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use pandofs_client::{AttributeChanges, Attributes, Inode, OpenOptions, ThreadId};
 
+use crate::state::UNKNOWN_THREAD;
 use crate::state::size::SizeEvent;
 use crate::{Caller, Error, Handle, HandleId, NodeId, OpenFlags, Vfs};
 
@@ -65,7 +66,11 @@ impl Vfs {
             && !handle.node.is_waiting_for_reads()
             && !handle.awaits_permission_check.get()
             && handle.node.find_handle(|other| other.may_truncate.get()).is_none();
-        Some(if is_leased { handle.file.get_attribute_lease() } else { Duration::ZERO })
+        Some(if is_leased {
+            handle.node.limit_attribute_lease(handle.file.get_attribute_lease())
+        } else {
+            Duration::ZERO
+        })
     }
 
     /// Serves an attribute change of any kind of inode. `handle` is that of `ftruncate`.
@@ -136,7 +141,9 @@ impl Vfs {
     ) -> Result<Attributes, Error> {
         let file = caller.client.open_file(inode, OpenOptions::WRITE).await?;
         let file = self.match_node_version(caller.thread, node, file)?;
-        let handle = self.attach_file(node, file, OpenFlags { options: OpenOptions::WRITE, is_append: false }).await;
+        let handle = self
+            .attach_file(UNKNOWN_THREAD, node, file, OpenFlags { options: OpenOptions::WRITE, is_append: false })
+            .await;
         handle.is_released.set(true);
         handle.file.run_as_new_handle(handle.node.set_size(&handle.file, caller.thread, size)).await?;
         // With a further writer, returning the delegation would need the inode lock, which the caller holds.

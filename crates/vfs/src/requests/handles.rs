@@ -8,6 +8,7 @@ use pandofs_client::open_file::{File, PageCache};
 use pandofs_client::{AccessMask, LockOwner};
 
 use crate::node::Node;
+use crate::state::UNKNOWN_THREAD;
 use crate::state::size::SizeEvent;
 use crate::{Error, Handle, HandleId, NodeId, OpenFlags, Vfs};
 
@@ -20,7 +21,7 @@ impl Vfs {
         file: File,
         flags: OpenFlags,
     ) -> Result<Rc<Handle>, Error> {
-        let handle = self.attach_file(node, self.match_node_version(thread, node, file)?, flags).await;
+        let handle = self.attach_file(thread, node, self.match_node_version(thread, node, file)?, flags).await;
         handle.opener.set(Some(thread));
         handle.owner.set(Some(thread));
         if handle.id.is_readable() || flags.is_append {
@@ -56,7 +57,7 @@ impl Vfs {
         let (inode, content_id) = (file.get_known_attributes().inode, file.get_content_id());
         let node = self.select_node(inode, |other| other.get_content_id() == content_id);
         let is_open = self.find_node(node).is_some();
-        let handle = self.attach_file(node, file, flags).await;
+        let handle = self.attach_file(thread, node, file, flags).await;
         handle.opener.set(Some(thread));
         handle.owner.set(Some(thread));
         handle.awaits_permission_check.set(true);
@@ -69,11 +70,13 @@ impl Vfs {
         Ok(handle)
     }
 
-    pub(super) async fn attach_file(&self, node: NodeId, file: File, flags: OpenFlags) -> Rc<Handle> {
+    pub(super) async fn attach_file(&self, thread: u32, node: NodeId, file: File, flags: OpenFlags) -> Rc<Handle> {
         self.handle_count.update(|count| count + 1);
         // The kernel sends a cached write from its page, which a size update can have zeroed by then. Without a control
-        // descriptor, a fill can be padded up to an outdated size.
-        let avoids_cache = flags.options.access == AccessMask::READ_WRITE || self.mount.kernel.is_unreachable();
+        // descriptor, a fill can be padded up to an outdated size. K9e cannot wait for a thread that has no id here.
+        let is_unknown_reader = thread == UNKNOWN_THREAD && flags.options.access == AccessMask::READ;
+        let avoids_cache =
+            flags.options.access == AccessMask::READ_WRITE || is_unknown_reader || self.mount.kernel.is_unreachable();
         let id = HandleId::new(self.handle_count.get(), flags, self.mount.features, avoids_cache);
         let node = self.find_node(node).unwrap_or_else(|| Node::new(&self.mount, node, &file));
         if flags.is_append && !id.is_readable() {

@@ -3,6 +3,9 @@
 //! A `read` takes its pages first, and the size of the file afterwards. If its thread is preempted in between while the file
 //! grows, it returns the padding as data. So the size may change only once each reader has left that window, which its next
 //! request proves, and so does the scheduler's account of it.
+//!
+//! While the kernel has valid attributes, a thread can read without any request, and only a search of all processes finds it.
+//! So the attributes of a growing file get no timeout, and only the first of its appends needs that search.
 
 use std::time::Duration;
 
@@ -13,6 +16,8 @@ use super::readers::ReaderEvent;
 
 /// The window takes under a microsecond. The rest covers interrupts, which can count as run time.
 const MIN_RUN_TIME: Duration = Duration::from_micros(200);
+/// The attributes get no timeout for this long after a change of size.
+const GROWTH_TIME: Duration = Duration::from_secs(1);
 /// At this number of threads, the half with the oldest requests is forgotten.
 const MAX_THREAD_COUNT: usize = 512;
 
@@ -23,6 +28,9 @@ pub struct Padding {
     request_numbers: HashMap<u32, u64>,
     request_count: u64,
     last_editor: u32,
+    /// Whether every `read` since the last search has sent a request.
+    knows_all_readers: bool,
+    growth_end: Duration,
 }
 
 impl Padding {
@@ -46,6 +54,26 @@ impl Padding {
             let median = *numbers.select_nth_unstable(MAX_THREAD_COUNT / 2).1;
             self.request_numbers.retain(|_, number| *number >= median);
         }
+    }
+
+    /// Returns `lease`, or zero while each `read` must name its thread.
+    pub fn limit_attribute_lease(&mut self, lease: Duration, now: Duration) -> Duration {
+        let lease = if now < self.growth_end { Duration::ZERO } else { lease };
+        self.knows_all_readers &= lease.is_zero();
+        lease
+    }
+
+    /// Call after the page has been dropped. If it returns `true`, expire the attributes and search for further readers.
+    pub fn start_size_change(&mut self, now: Duration) -> bool {
+        if self.is_cached {
+            self.growth_end = now + GROWTH_TIME;
+        }
+        self.is_cached && !self.knows_all_readers
+    }
+
+    pub fn finish_search(&mut self, threads: Vec<u32>, now: Duration) {
+        threads.into_iter().for_each(|thread| self.record_reader(thread));
+        self.knows_all_readers = now < self.growth_end;
     }
 
     /// Call after the page has been dropped. `is_edit_running` tells whether the last editor is waiting for its reply.

@@ -59,7 +59,7 @@ fn reader_gets_no_zeros_beside_appends_and_truncations() {
 
 #[test]
 fn preempted_reader_gets_no_zeros_beside_an_append() {
-    for is_same_mount in [false, true] {
+    for (is_same_mount, is_other_thread) in [(false, false), (true, false), (false, true), (true, true)] {
         run_test(b"old", async |fixture| {
             let mount = fixture.create_mount(AUSTIN);
             let reader = fixture.open_file(&mount, READ).await;
@@ -70,7 +70,8 @@ fn preempted_reader_gets_no_zeros_beside_an_append() {
                 writer.write_at(0, b"new").await.unwrap();
                 writer.close().await.unwrap();
             };
-            let (bytes, ()) = join(reader.read_with_preemption(Duration::from_millis(500)), append).await;
+            let (bytes, ()) =
+                join(reader.read_with_preemption(Duration::from_millis(500), is_other_thread), append).await;
             assert_eq!(bytes.unwrap(), b"old", "is_same_mount={is_same_mount}");
             assert_eq!(reader.read_at(0, 10).await.unwrap(), b"oldnew");
         });

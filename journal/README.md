@@ -46,6 +46,7 @@ describe the code as it was when they were written. [The manual](../README.md#do
 - [Keeping what a remote change displaces](displaced-content.md)
 - [History rows](history-rows.md)
 - [Recovery points](recovery-points.md)
+- [Successors at other paths](successors-at-other-paths.md)
 - [Retirement from history](retirement-from-history.md)
 - [Named snapshots](snapshots.md)
 - [Clones and tags](clones-and-tags.md)

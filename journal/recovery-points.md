@@ -53,8 +53,7 @@ The points now store the last such discard, and a call that started before it fa
 ## A full site beside a third site
 
 A site that has no room for both `input` and `input.gz` cannot keep the guarantee alone and also catch up. Release 0.3.0 freed `input`, and lost both with the origin.
-Always waiting for an administrator made a deletion at another site useless as a remedy. So a site evicts such a version once a third site has settled past its end.
-It does so only for versions that ended after its own complete point, so two full sites never rely on each other. The price is an exception of P2 for the loss of both those sites.
+Evicting it once a third site had settled past its end was built, and [removed again](successors-at-other-paths.md#a-full-site-beside-a-third-site).
 
 ## Open points
 

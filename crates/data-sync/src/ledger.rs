@@ -4,10 +4,12 @@
 
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
+use std::time::Duration;
 
 use pandofs_runtime::{HashMap, probe};
 
-use crate::{FetchDirective, FetchReport, PointReport, RecoveryPoint};
+use crate::successors::{OpenSeries, Succession};
+use crate::{Creations, DiscardContext, FetchDirective, FetchReport, PointReport, RecoveryPoint};
 
 /// Beyond this, the scan of the log waits for fetches.
 const MAX_VERSION_COUNT: usize = 80_000;
@@ -81,6 +83,8 @@ struct Discard {
     /// The operation that has its manifest.
     source: VersionKey,
     is_unobtainable: bool,
+    /// It has an effect only while `role` is undecided.
+    succession: Option<Succession>,
 }
 
 /// A file that can be a fragment of the successor of `predecessors`.
@@ -115,6 +119,8 @@ pub struct VersionLedger {
     summarized_discards: Option<RangeInclusive<u64>>,
     /// By subject.
     rewrites: HashMap<u64, Rewrite>,
+    series: OpenSeries,
+    creations: Creations,
 }
 
 /// The origin's operations, in the order of its log.
@@ -137,11 +143,33 @@ impl VersionLedger {
         };
         // Of the versions of one transaction, only the last is ever visible.
         if key.position < position {
-            self.discards.insert(key, Discard { position, role, source: key, is_unobtainable: false });
+            self.discards
+                .insert(key, Discard { position, role, source: key, is_unobtainable: false, succession: None });
             if matches!(ending, Ending::Edit | Ending::Truncation) {
                 self.add_rewrite(operation, key, Some(byte_count));
             }
         }
+    }
+
+    /// Call after [`Self::end_version`] for an operation that has a `context`.
+    pub fn add_discard_context(&mut self, operation: VersionKey, context: DiscardContext, rewrite_window: Duration) {
+        let VersionKey { position, subject } = operation;
+        let last = self.versions.get(&subject).and_then(|versions| versions.last());
+        let Some(version) = last.filter(|version| version.lifetime.end == Some(position)) else { return };
+        let key = VersionKey { position: version.lifetime.start, subject };
+        let Some(discard) = self.discards.get_mut(&key) else { return };
+        let positions = position..position.saturating_add(rewrite_window.as_nanos() as u64);
+        let succession =
+            Succession { uid: context.uid, positions, byte_count: version.byte_count, has_successor: false };
+        let replaced = self.series.add_discard(key, context, discard.succession.insert(succession));
+        if let Some(earlier) = replaced.and_then(|key| self.discards.get_mut(&key)?.succession.as_mut()) {
+            earlier.positions.end = position;
+        }
+    }
+
+    /// Call for an operation at `position` that creates a regular file for `uid`. One ledger of each shard must get them.
+    pub fn add_creation(&mut self, position: u64, uid: u32, rewrite_window: Duration) {
+        self.creations.add_position(uid, position, rewrite_window.as_nanos() as u64);
     }
 
     /// Call for an operation that writes chunks.
@@ -157,7 +185,7 @@ impl VersionLedger {
     pub fn add_predecessor(&mut self, operation: VersionKey, predecessor: VersionKey, byte_count: Option<u64>) {
         if predecessor.position > self.settled {
             let (position, role) = (operation.position, UNENDED_PREDECESSOR);
-            let discard = Discard { position, role, source: operation, is_unobtainable: false };
+            let discard = Discard { position, role, source: operation, is_unobtainable: false, succession: None };
             self.discards.entry(predecessor).or_insert(discard).role = role;
             self.add_rewrite(operation, predecessor, byte_count);
         }
@@ -259,21 +287,31 @@ impl VersionLedger {
         Some(&mut versions[index])
     }
 
+    /// `creations` can be those of any shards.
+    pub fn record_creations(&mut self, creations: &Creations) {
+        let successions = self.discards.values_mut().filter_map(|discard| discard.succession.as_mut());
+        successions.for_each(|succession| succession.find_successor(creations));
+    }
+
     /// Forgets what no present or later point can need.
     pub fn follow_directive(&mut self, directive: &FetchDirective) {
         self.settled = self.settled.max(directive.settled);
         self.discards = self.discards.split_off(&VersionKey { position: self.settled + 1, subject: 0 });
         self.summarized_discards.take_if(|positions| *positions.end() <= self.settled);
+        self.creations.remove_through(self.settled);
+        self.series.remove_expired(self.scanned);
+        self.record_creations(&directive.creations);
         let mut excess_count = self.discards.len().saturating_sub(MAX_DISCARD_COUNT);
         self.discards.retain(|key, discard| {
             if matches!(discard.role, Role::Predecessor { end } if end <= directive.horizon.position)
-                && !list_positions(directive).any(|position| discard.is_needed(*key, position))
+                && !list_positions(directive).any(|position| discard.is_predecessor(*key, position))
             {
                 discard.role = Role::Replaced;
             }
             if excess_count == 0
                 || matches!(discard.role, Role::Predecessor { .. })
                 || self.rewrites.contains_key(&key.subject)
+                || discard.get_succession().is_some_and(|succession| can_be_needed(succession, directive))
             {
                 return true;
             }
@@ -293,6 +331,10 @@ impl VersionLedger {
 impl VersionLedger {
     pub fn get_scanned_position(&self) -> u64 {
         self.scanned
+    }
+
+    pub fn get_creations(&self) -> &Creations {
+        &self.creations
     }
 
     /// A report takes time in proportion to it.
@@ -330,7 +372,7 @@ impl VersionLedger {
         let list_versions = |point| self.versions.values().flatten().filter(move |each| each.lifetime.contains(point));
         let sum_bytes = |point| list_versions(point).map(|version| version.byte_count).fold(0, u64::saturating_add);
         let describe_point = |&(point, is_complete): &(RecoveryPoint, bool)| {
-            let report = self.describe_discards(point, is_out_of_space);
+            let report = self.describe_discards(point, directive, is_out_of_space);
             if is_complete || !is_incomplete(point.position) {
                 return report;
             }
@@ -339,8 +381,21 @@ impl VersionLedger {
             PointReport { is_incomplete: true, is_unobtainable, is_freed, missing_bytes: sum_bytes(point), ..report }
         };
         let points = directive.points.iter().filter(|(point, _)| point.position <= self.scanned);
+        let list_successions = || self.discards.values().filter_map(Discard::get_succession);
+        let list_undecided = || list_successions().filter(|succession| !succession.has_successor);
+        let find_known_position = |succession: &Succession| match directive.creations.has_user(succession.uid) {
+            true => directive.creations_through,
+            false => succession.positions.start,
+        };
+        let (newest, newest_aged) =
+            (directive.horizon.position, directive.get_aged_position(directive.horizon.position));
+        let open_successions = list_successions().filter(|succession| succession.is_open_at(newest, newest_aged));
         FetchReport {
             scanned: self.scanned,
+            succession_bytes: open_successions.map(|succession| succession.byte_count).fold(0, u64::saturating_add),
+            creations_through: list_undecided().map(find_known_position).min(),
+            creations: self.creations.clone(),
+            discarding_users: list_undecided().map(|succession| succession.uid).collect(),
             missing_bytes: if self.scanned < directive.horizon.position {
                 u64::MAX
             } else {
@@ -352,7 +407,12 @@ impl VersionLedger {
         }
     }
 
-    fn describe_discards(&self, point: RecoveryPoint, is_out_of_space: bool) -> PointReport {
+    fn describe_discards(
+        &self,
+        point: RecoveryPoint,
+        directive: &FetchDirective,
+        is_out_of_space: bool,
+    ) -> PointReport {
         let summarized = self.summarized_discards.as_ref().filter(|positions| *positions.start() <= point.position);
         let last_discard = summarized.map_or(0, |positions| point.position.min(*positions.end()));
         let mut report =
@@ -364,9 +424,13 @@ impl VersionLedger {
                     report.last_undecided_discard = report.last_undecided_discard.max(discard.position);
                 }
             }
-            if discard.is_needed(key, point.position) && (discard.is_unobtainable || is_out_of_space) {
+            if !discard.is_needed(key, point.position, directive) {
+                continue;
+            } else if discard.is_unobtainable || is_out_of_space {
                 report.last_unobtainable_discard = report.last_unobtainable_discard.max(discard.position);
-            } else if discard.is_needed(key, point.position) {
+            } else if let Some(succession) = discard.get_succession() {
+                report.succession_bytes = report.succession_bytes.saturating_add(succession.byte_count);
+            } else {
                 probe!("data_sync.predecessor_needed");
                 report.lacks_predecessor = true;
             }
@@ -377,9 +441,13 @@ impl VersionLedger {
     /// Oldest first.
     pub fn list_discard_fetches(&self, directive: &FetchDirective) -> impl Iterator<Item = DiscardFetch> {
         self.discards.iter().filter(|(_, discard)| !discard.is_unobtainable).filter_map(|(&version, discard)| {
-            let is_optional = discard.role == Role::Undecided && directive.awaited_discards.contains(&discard.position);
-            let is_needed = is_optional || list_positions(directive).any(|each| discard.is_needed(version, each));
-            is_needed.then_some(DiscardFetch { is_optional, version, source: discard.source })
+            let is_awaited = discard.role == Role::Undecided && directive.awaited_discards.contains(&discard.position);
+            let is_needed = list_positions(directive).any(|each| discard.is_needed(version, each, directive));
+            (is_needed || is_awaited).then_some(DiscardFetch {
+                is_optional: !is_needed,
+                version,
+                source: discard.source,
+            })
         })
     }
 
@@ -396,7 +464,11 @@ impl VersionLedger {
             needed.map(move |lifetime| VersionKey { position: lifetime.start, subject })
         });
         let discards = self.discards.iter().filter(|(key, discard)| match discard.role {
-            Role::Undecided => directive.awaited_discards.contains(&discard.position),
+            Role::Undecided => {
+                let succession = discard.get_succession().filter(|succession| succession.has_successor);
+                directive.awaited_discards.contains(&discard.position)
+                    || key.position > directive.settled && succession.is_some_and(|each| can_be_needed(each, directive))
+            }
             Role::Predecessor { end } => is_needed(key.position, end),
             Role::Replaced => false,
         });
@@ -405,10 +477,28 @@ impl VersionLedger {
 }
 
 impl Discard {
-    /// Whether a point at `position` needs this version, which has `key`, as a predecessor.
-    fn is_needed(&self, key: VersionKey, position: u64) -> bool {
+    /// Whether a point at `position` needs this version, which has `key`, as a predecessor of a file at any path.
+    fn is_needed(&self, key: VersionKey, position: u64, directive: &FetchDirective) -> bool {
+        let is_open = |each: &Succession| each.is_open_at(position, directive.get_aged_position(position));
+        self.is_predecessor(key, position)
+            || self.get_succession().is_some_and(|each| each.has_successor && is_open(each))
+    }
+
+    /// Like [`Self::is_needed`], for a rewrite at the same path.
+    fn is_predecessor(&self, key: VersionKey, position: u64) -> bool {
         matches!(self.role, Role::Predecessor { end } if (key.position..end).contains(&position))
     }
+
+    fn get_succession(&self) -> Option<&Succession> {
+        self.succession.as_ref().filter(|_| self.role == Role::Undecided)
+    }
+}
+
+/// Whether a present or later point can precede the whole successor.
+fn can_be_needed(succession: &Succession, directive: &FetchDirective) -> bool {
+    let newest = directive.horizon.position.max(succession.positions.start);
+    let mut positions = list_positions(directive).chain([newest]);
+    positions.any(|position| succession.is_open_at(position, directive.get_aged_position(position)))
 }
 
 fn list_positions(directive: &FetchDirective) -> impl Iterator<Item = u64> {

@@ -1,8 +1,11 @@
 //! What the state machines tell each other about one origin.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
+
+use crate::Creations;
 
 /// A state of the site. This is a stored format.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -55,9 +58,18 @@ pub struct FetchDirective {
     pub relayed_positions: Vec<u64>,
     /// A `sync` waits for the versions that were discarded at these positions and can still become predecessors.
     pub awaited_discards: Range<u64>,
+    /// By the position of a point or of `horizon`: that state is at least W later than the operations up to this position.
+    pub ages: BTreeMap<u64, u64>,
+    /// Those of all shards, by the `discarding_users` of the last reports. They are complete up to `creations_through`.
+    pub creations: Creations,
+    pub creations_through: u64,
 }
 
 impl FetchDirective {
+    pub(crate) fn get_aged_position(&self, position: u64) -> u64 {
+        self.ages.get(&position).copied().unwrap_or(0)
+    }
+
     pub fn list_incomplete_points(&self) -> impl Iterator<Item = RecoveryPoint> {
         self.points.iter().filter(|(_, is_complete)| !is_complete).map(|&(point, _)| point)
     }
@@ -79,6 +91,8 @@ pub struct PointReport {
     /// Without predecessors.
     pub missing_bytes: u64,
     pub lacks_predecessor: bool,
+    /// The missing versions that the point needs because their successors can have other paths.
+    pub succession_bytes: u64,
     /// The last discard of a missing version up to the point.
     pub last_discard: u64,
     /// The last of those whose version can still become a predecessor.
@@ -94,6 +108,14 @@ pub struct FetchReport {
     pub scanned: u64,
     /// For the newest state, without predecessors. [`u64::MAX`] if it is unknown.
     pub missing_bytes: u64,
+    /// As in [`PointReport`] for the newest state, if all discarding users go on to create files.
+    pub succession_bytes: u64,
+    /// The report reflects the creations of all shards up to here. `None` if it does not depend on them.
+    pub creations_through: Option<u64>,
+    /// Those after the settled point.
+    pub creations: Creations,
+    /// The uids of those who have discarded a missing version, and are not known to have created a file within W.
+    pub discarding_users: BTreeSet<u32>,
     pub is_out_of_space: bool,
     /// The commit timestamp at which a version was last skipped.
     pub skipped_at: u64,
@@ -105,6 +127,10 @@ impl FetchReport {
     pub fn combine(mut self, other: &Self) -> Self {
         self.scanned = self.scanned.min(other.scanned);
         self.missing_bytes = self.missing_bytes.saturating_add(other.missing_bytes);
+        self.succession_bytes = self.succession_bytes.saturating_add(other.succession_bytes);
+        self.creations_through = self.creations_through.into_iter().chain(other.creations_through).min();
+        self.creations.add_all(&other.creations);
+        self.discarding_users.extend(&other.discarding_users);
         self.is_out_of_space |= other.is_out_of_space;
         self.skipped_at = self.skipped_at.max(other.skipped_at);
         self.points.retain_mut(|total| {
@@ -114,12 +140,18 @@ impl FetchReport {
             total.is_freed |= part.is_freed;
             total.missing_bytes = total.missing_bytes.saturating_add(part.missing_bytes);
             total.lacks_predecessor |= part.lacks_predecessor;
+            total.succession_bytes = total.succession_bytes.saturating_add(part.succession_bytes);
             total.last_discard = total.last_discard.max(part.last_discard);
             total.last_undecided_discard = total.last_undecided_discard.max(part.last_undecided_discard);
             total.last_unobtainable_discard = total.last_unobtainable_discard.max(part.last_unobtainable_discard);
             true
         });
         self
+    }
+
+    /// The report has each predecessor that the operations up to here imply.
+    pub(crate) fn get_decided_position(&self) -> u64 {
+        self.scanned.min(self.creations_through.unwrap_or(u64::MAX))
     }
 
     pub(crate) fn find_point(&self, point: RecoveryPoint) -> Option<&PointReport> {

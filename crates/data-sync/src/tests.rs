@@ -8,6 +8,7 @@ use pandofs_types::{SiteId, SnapshotKind};
 
 use super::*;
 
+const UID: u32 = 1000;
 const WINDOW_SECONDS: u64 = 30;
 const WINDOW: Duration = Duration::from_secs(WINDOW_SECONDS);
 
@@ -75,6 +76,17 @@ impl Site {
 
     fn write_file(&mut self, subject: u64, byte_count: u64) -> VersionKey {
         self.change_file(subject, Ending::Edit, byte_count)
+    }
+
+    fn create_file(&mut self, subject: u64, uid: u32, byte_count: u64) -> VersionKey {
+        let position = self.create_operation(subject).position;
+        self.ledger.add_creation(position, uid, WINDOW);
+        self.write_file(subject, byte_count)
+    }
+
+    fn unlink_file(&mut self, subject: u64, name_classes: [u64; 2]) {
+        let operation = self.change_file(subject, Ending::Unlink, 0);
+        self.ledger.add_discard_context(operation, DiscardContext { uid: UID, name_classes }, WINDOW);
     }
 
     fn fetch_version(&mut self, key: VersionKey) {
@@ -158,6 +170,57 @@ fn a_target_is_replaced_only_by_a_state_that_has_lacked_under_half_as_much_for_t
             assert_eq!(site.points.list_pending_positions().eq([version.position]), is_target, "{byte_count}");
         }
     }
+}
+
+#[test]
+fn a_deleted_version_is_needed_if_its_user_creates_a_file_within_the_window() {
+    for (uid, seconds, is_needed) in [(UID, WINDOW_SECONDS - 1, true), (UID, WINDOW_SECONDS + 1, false), (0, 1, false)]
+    {
+        let mut site = Site::new();
+        let version = site.write_file(1, 100);
+        site.unlink_file(1, [0, 1]);
+        let marker = site.start_sync();
+        site.run_seconds(seconds);
+        site.create_file(2, uid, 100);
+        site.merge_cut();
+        site.run_seconds(2 * WINDOW_SECONDS);
+        assert_eq!(site.list_fetches() == [(version, false)], is_needed, "uid={uid}, seconds={seconds}");
+        assert_eq!(site.get_sync_result(marker).is_none(), is_needed, "uid={uid}, seconds={seconds}");
+    }
+}
+
+#[test]
+fn only_a_later_discard_of_its_series_replaces_a_deleted_version() {
+    for (name_classes, byte_count, is_replaced) in
+        [([0, 3], 120, true), ([2, 1], 120, true), ([2, 3], 120, false), ([0, 1], 50, false)]
+    {
+        let mut site = Site::new();
+        let first = site.create_file(1, UID, 100);
+        site.unlink_file(1, [0, 1]);
+        let second = site.create_file(2, UID, byte_count);
+        site.unlink_file(2, name_classes);
+        site.merge_cut();
+        site.create_file(3, UID, 100);
+        site.merge_cut();
+        site.run_seconds(1);
+        let expected = [(first, false), (second, false)];
+        assert_eq!(site.list_fetches(), expected[usize::from(is_replaced)..], "{name_classes:?}, {byte_count}");
+    }
+}
+
+#[test]
+fn a_large_deleted_version_is_skipped_for_a_point_that_has_its_small_successor() {
+    let mut site = Site::new();
+    site.write_file(1, 1000);
+    site.unlink_file(1, [0, 1]);
+    for subject in 2..WINDOW_SECONDS + 8 {
+        assert!(subject > WINDOW_SECONDS || site.get_settled() == 0, "subject={subject}");
+        let version = site.create_file(subject, UID, 1);
+        site.fetch_version(version);
+        site.merge_cut();
+        site.run_seconds(1);
+    }
+    assert_eq!(site.get_settled(), site.position);
 }
 
 #[test]

@@ -11,7 +11,7 @@ use pandofs_types::SnapshotKind;
 
 use crate::active_clock::ActiveClock;
 use crate::points::{Point, PointStatus};
-use crate::{FetchDirective, FetchReport, OriginStatus, RecoveryPoint, RecoveryPoints};
+use crate::{Creations, FetchDirective, FetchReport, OriginStatus, RecoveryPoint, RecoveryPoints};
 
 /// Complete points are thinned out to about this many in W.
 const POINTS_PER_WINDOW: u32 = 16;
@@ -56,6 +56,9 @@ pub struct PointTracker {
     timers: BTreeMap<u64, PointTimers>,
     /// By the timestamp of a target or of a scheduled snapshot, the contact time since which the newest state has been a better one.
     outdated_points: BTreeMap<u64, Duration>,
+    /// As in [`FetchDirective`].
+    creations: Creations,
+    creations_through: u64,
 }
 
 impl PointTracker {
@@ -67,6 +70,8 @@ impl PointTracker {
             later_samples: VecDeque::new(),
             timers: BTreeMap::new(),
             outdated_points: BTreeMap::new(),
+            creations: Creations::default(),
+            creations_through: 0,
         }
     }
 
@@ -75,12 +80,14 @@ impl PointTracker {
         let contact_time = self.contact_clock.advance(now, poll.is_origin_reachable && poll.origin.published.is_some());
         points.exact_markers.retain(|&marker| !poll.origin.is_marker_obsolete(marker));
         points.skipped_at = points.skipped_at.max(poll.report.skipped_at);
+        self.creations = poll.report.creations.select_users(&poll.report.discarding_users);
+        self.creations_through = poll.report.scanned;
         self.update_ages(points, poll, now);
         if points.history.is_empty() {
             return;
         }
         // The new leader of a shard can lack predecessors that its predecessor had reported.
-        if poll.report.scanned >= self.applied_sample.position {
+        if poll.report.get_decided_position() >= self.applied_sample.position {
             self.update_statuses(points, poll);
             self.settle_points(points, poll.report);
         }
@@ -101,12 +108,21 @@ impl PointTracker {
         let has_waiting_call = unsettled.iter().any(|point| point.is_marker)
             || origin.awaited_markers.iter().any(|&marker| points.synced < marker && marker <= horizon.position);
         let last_position = if has_waiting_call { points.get_last_point().state.position } else { 0 };
+        let find_age = |point: &Point| Some((point.state.position, self.timers.get(&point.state.timestamp)?.aged));
+        let horizon_age = (self.applied_sample.position <= horizon.position).then_some(self.applied_sample.aged);
         FetchDirective {
             horizon,
             settled: settled[settled.len() - 1].state.position,
             points: unsettled.iter().map(|point| (point.state, point.status > PointStatus::Incomplete)).collect(),
             relayed_positions: Vec::new(),
             awaited_discards: self.get_last_sample().aged + 1..last_position + 1,
+            ages: unsettled
+                .iter()
+                .filter_map(find_age)
+                .chain(horizon_age.map(|aged| (horizon.position, aged)))
+                .collect(),
+            creations: self.creations.clone(),
+            creations_through: self.creations_through,
         }
     }
 
@@ -122,7 +138,8 @@ impl PointTracker {
         if let Some(position) = poll.origin.published.filter(|_| poll.origin.aged > self.get_last_sample().aged) {
             self.later_samples.push_back(AgeSample { position, aged: poll.origin.aged });
         }
-        let (mut samples, limit) = (vec![self.applied_sample], poll.report.scanned.min(poll.state.position));
+        let (mut samples, limit) =
+            (vec![self.applied_sample], poll.report.get_decided_position().min(poll.state.position));
         while let Some(sample) = self.later_samples.pop_front_if(|sample| sample.position <= limit) {
             self.applied_sample = sample;
             samples.push(sample);
@@ -146,8 +163,12 @@ impl PointTracker {
                 continue;
             }
             point.snapshot = None;
-            point.status = if report.lacks_predecessor { PointStatus::LacksPredecessor } else { PointStatus::Complete };
-            if report.last_unobtainable_discard > self.get_timers(point).aged {
+            // R1: a later point has the successors, so it takes over if it costs much less than their predecessors.
+            let newest_bytes = poll.report.missing_bytes.saturating_add(poll.report.succession_bytes);
+            let is_outdated = newest_bytes.saturating_mul(2) < report.succession_bytes;
+            let is_pending = report.lacks_predecessor || report.succession_bytes > 0 && !is_outdated;
+            point.status = if is_pending { PointStatus::LacksPredecessor } else { PointStatus::Complete };
+            if is_outdated || report.last_unobtainable_discard > self.get_timers(point).aged {
                 // Only a point that is W into the rewrite can do without the predecessor.
                 point.is_marker = false;
                 continue;
@@ -172,6 +193,7 @@ impl PointTracker {
             report.find_point(point.state).is_some_and(|report| {
                 probe!("data_sync.settling_delayed" if report.last_discard > complete_aged);
                 !point.is_pending()
+                    && report.succession_bytes == 0
                     && report.last_discard <= complete_aged
                     && report.last_unobtainable_discard <= self.get_timers(point).aged
             })

@@ -6,7 +6,7 @@ use std::rc::Rc;
 use bytes::Bytes;
 use pandofs_chunks::{ChunkClient, ChunkError, Manifest, Priority};
 use pandofs_crdt::{Change, FileChange, FileRecord, Inode, Release, Timestamp, Version};
-use pandofs_data_sync::Ending;
+use pandofs_data_sync::{DiscardContext, Ending};
 use pandofs_runtime::LocalBoxFuture;
 use pandofs_storage::Table;
 use pandofs_store::{AttachmentData, FetchError, NamedPredecessor, NeededVersion, Subject, SubjectNeeds};
@@ -17,7 +17,10 @@ use crate::collection::FILE_GRACE_GENERATIONS;
 use crate::file::load_record;
 use crate::rewrites::Predecessor;
 use crate::rows::{RowKey, decode_stored};
-use crate::stream::{is_rewrite, names_predecessors, peek_operation, peek_payload_inode, peek_predecessor};
+use crate::stream::{
+    is_rewrite, names_predecessors, peek_creator, peek_discard_context, peek_operation, peek_payload_inode,
+    peek_predecessor,
+};
 use crate::touches::is_part_of_rename;
 
 pub(crate) struct FileData {
@@ -87,6 +90,14 @@ impl AttachmentData for FileData {
             successor_id: operation.inode.0,
             is_creation: matches!(operation.change, Change::File(FileChange::Create { .. })),
         })
+    }
+
+    fn identify_discard_context(&self, payload: &[u8]) -> Option<DiscardContext> {
+        peek_discard_context(payload)
+    }
+
+    fn identify_creator(&self, payload: &[u8]) -> Option<u32> {
+        peek_creator(payload)
     }
 
     fn identify_row(&self, key: &[u8]) -> Option<Subject> {

@@ -163,8 +163,6 @@ impl ContentCollector {
                 PinnedReferences::load(store, &snapshots[0], needs_space && poll.has_full_disk(), &mut references)
                     .await?;
             let has_deferred = collector.mark_and_sweep(poll, epoch, &mut pinned).await? || pinned.has_recent_versions;
-            let has_deferred =
-                has_deferred || sources.iter().flat_map(|source| &source.evicted).any(|each| each.awaits_third_site);
             if let Some(usage) = pinned.snapshot_usage {
                 state.snapshot_space.record_usage(store, usage, snapshots[0].get_timestamp());
             }

@@ -7,6 +7,7 @@
 use bytes::Bytes;
 use pandofs_chunks::Manifest;
 use pandofs_crdt::{Change, FileChange, FileKind, FileUpdate, Inode, ListingChange, Operation, OperationContext};
+use pandofs_data_sync::DiscardContext;
 use pandofs_protocol::ShardMap;
 use pandofs_runtime::codec::{DecodeError, Extensions, decode, decode_prefix, encode};
 use pandofs_runtime::probe;
@@ -17,12 +18,15 @@ use smallvec::SmallVec;
 use crate::rewrites::{PathHash, Predecessor};
 
 const STREAM_VERSION: u8 = 4;
-const VERSION_MASK: u8 = 0x3F;
+const VERSION_MASK: u8 = 0x1F;
+/// The operation creates a regular file.
+const CREATION_FLAG: u8 = 0x20;
 const REWRITE_FLAG: u8 = 0x40;
 const PREDECESSOR_FLAG: u8 = 0x80;
 
 const PREDECESSOR_TAG: u8 = 0;
 const PATH_HASH_TAG: u8 = 1;
+const DISCARD_TAG: u8 = 2;
 const FILESET_TAG: u8 = 3;
 
 /// What the origin states about an operation.
@@ -34,6 +38,8 @@ pub(crate) struct Annotations {
     pub predecessor: Option<Predecessor>,
     /// For the first attributes of a directory.
     pub path_hash: Option<PathHash>,
+    /// For an operation that unlinks or empties a file with chunks.
+    pub discard: Option<DiscardContext>,
 }
 
 /// One for each of the `touched_parents` of an operation.
@@ -61,13 +67,17 @@ pub(crate) fn publish_operation(
 }
 
 pub(crate) fn encode_operation(operation: &Operation, annotations: &Annotations, is_rewrite: bool) -> Bytes {
-    let Annotations { listing_changes, context, predecessor, path_hash } = annotations;
+    let Annotations { listing_changes, context, predecessor, path_hash, discard } = annotations;
     let is_write = matches!(operation.change, Change::File(FileChange::Write { .. }));
-    let flags = u8::from(is_rewrite && is_write) * REWRITE_FLAG + u8::from(predecessor.is_some()) * PREDECESSOR_FLAG;
+    let is_creation = matches!(operation.change, Change::File(FileChange::Create { kind: FileKind::Regular, .. }));
+    let flags = u8::from(is_creation) * CREATION_FLAG
+        + u8::from(is_rewrite && is_write) * REWRITE_FLAG
+        + u8::from(predecessor.is_some()) * PREDECESSOR_FLAG;
     let mut extensions = Extensions::default();
     predecessor.iter().for_each(|predecessor| extensions.set(PREDECESSOR_TAG, predecessor));
     operation.get_new_fileset().iter().for_each(|fileset| extensions.set(FILESET_TAG, fileset));
     path_hash.iter().for_each(|path_hash| extensions.set(PATH_HASH_TAG, path_hash));
+    discard.iter().for_each(|discard| extensions.set(DISCARD_TAG, discard));
     encode(&(STREAM_VERSION | flags, operation, listing_changes, context, extensions))
 }
 
@@ -120,6 +130,17 @@ pub(crate) fn peek_predecessor(payload: &[u8]) -> Option<Predecessor> {
     decode_current_version(&payload[1..]).ok()?.1.predecessor
 }
 
+pub(crate) fn peek_discard_context(payload: &[u8]) -> Option<DiscardContext> {
+    decode_current_version(payload.get(1..).filter(|_| names_predecessors(payload))?).ok()?.1.discard
+}
+
+/// The owner of the regular file that the operation creates. Decodes no other operation.
+pub(crate) fn peek_creator(payload: &[u8]) -> Option<u32> {
+    payload.first().filter(|&version| version & CREATION_FLAG != 0)?;
+    let Change::File(FileChange::Create { ownership, .. }) = peek_operation(payload)?.change else { return None };
+    Some(ownership.uid)
+}
+
 fn decode_current_version(body: &[u8]) -> Result<(Operation, Annotations), DecodeError> {
     let (mut operation, listing_changes, context, extensions): (Operation, _, _, Extensions) = decode(body)?;
     extensions.get(FILESET_TAG).into_iter().for_each(|fileset| operation.set_new_fileset(fileset));
@@ -127,7 +148,10 @@ fn decode_current_version(body: &[u8]) -> Result<(Operation, Annotations), Decod
     if let Some(Predecessor { inode, .. }) = predecessor {
         probe!("namespace.predecessor_received" with (operation.inode, inode));
     }
-    Ok((operation, Annotations { listing_changes, context, predecessor, path_hash }))
+    Ok((
+        operation,
+        Annotations { listing_changes, context, predecessor, path_hash, discard: extensions.get(DISCARD_TAG) },
+    ))
 }
 
 /// The operation of a `payload` of any version.

@@ -59,9 +59,13 @@ impl Fixture {
     }
 
     async fn destroy_austin(&self) {
+        self.destroy_sites(&[AUSTIN]).await;
+    }
+
+    async fn destroy_sites(&self, sites: &[SiteId]) {
         let cluster = &self.cluster;
-        cluster.layout.list_nodes(AUSTIN).for_each(|node| cluster.kill_node(node));
-        let retirements = retire_sites(&cluster.administrator, &[AUSTIN], TIMEOUT).await.unwrap();
+        sites.iter().flat_map(|&site| cluster.layout.list_nodes(site)).for_each(|node| cluster.kill_node(node));
+        let retirements = retire_sites(&cluster.administrator, sites, TIMEOUT).await.unwrap();
         recover_lost_files(&cluster.administrator, &retirements, TIMEOUT, drop).await.unwrap();
     }
 
@@ -385,22 +389,86 @@ fn a_full_site_keeps_the_input_of_a_missing_file_until_its_window_is_released() 
 }
 
 #[test]
-fn a_full_site_frees_the_input_of_a_missing_file_once_a_third_site_holds_that_file() {
+fn a_full_site_keeps_the_input_of_a_missing_file_although_a_third_site_holds_that_file() {
     run_test_with_sites(36, &["austin", "munich", "sydney"], Default::default(), async |fixture| {
         let (cluster, austin) = (&fixture.cluster, fixture.create_client(AUSTIN));
         fixture.set_capacity(MUNICH, 16 << 20);
-        austin.write_file(b"input", &fixture.generate_bytes(10 * MIB)).await.unwrap();
+        let input = fixture.generate_bytes(10 * MIB);
+        austin.write_file(b"input", &input).await.unwrap();
         cluster.wait_for_replication().await;
-        fixture.set_capacity(SYDNEY, 16 << 20);
         austin.write_file(b"input.gz", &fixture.generate_bytes(10 * MIB)).await.unwrap();
         cluster.simulation.sleep(SAVE_INTERVAL).await;
         austin.remove_file(Inode::ROOT, b"input").await.unwrap();
         cluster.simulation.sleep(TIMEOUT).await;
-        assert!(!fixture.get_data_age().await.is_zero(), "munich keeps the input while sydney is full too");
+        wait_for_replication(&cluster.administrator, &[AUSTIN], &[SYDNEY], TIMEOUT).await.unwrap();
+        assert!(!fixture.get_data_age().await.is_zero(), "munich has no room for `input.gz`");
 
-        fixture.set_capacity(SYDNEY, 1 << 30);
-        fixture.sync_austin().await;
+        fixture.set_capacity(MUNICH, 1 << 30);
+        fixture.destroy_sites(&[AUSTIN, SYDNEY]).await;
+        assert!(fixture.has_any_content(&[&input]).await);
     });
+}
+
+/// A job repeats `write stepN; rm stepN`, so that nearly all states of the tree have none of its files. Other jobs of the same user
+/// keep the link busy, and write temporary files. `find_safe_time` is as in [`check_site_loss`].
+fn check_successor_survives(has_step_directories: bool, find_safe_time: impl AsyncFn(&Fixture) -> Duration) {
+    run_test(2, async |fixture| {
+        let (simulation, austin) = (&fixture.cluster.simulation, fixture.create_client(AUSTIN));
+        simulation.set_wan_bandwidth(Some(LINK_MBIT));
+        let steps = RefCell::new(Vec::new());
+        let run_jobs = pin!(async {
+            for index in 0.. {
+                let (name, content) = (format!("step{index}"), fixture.generate_bytes(2 * MIB));
+                let (parent, path) = match has_step_directories {
+                    true => (
+                        austin.create_directory(Inode::ROOT, name.as_bytes(), 0o755).await.unwrap().inode,
+                        format!("{name}/{name}"),
+                    ),
+                    false => (Inode::ROOT, name.clone()),
+                };
+                SaveMethod::Rename.save_file(&austin, &fixture.generate_bytes(4 * MIB)).await;
+                simulation.sleep(SAVE_INTERVAL / 2).await;
+                austin.write_file(path.as_bytes(), &content).await.unwrap();
+                steps.borrow_mut().push((simulation.get_time(), content));
+                austin.remove_file(parent, name.as_bytes()).await.unwrap();
+                let temporary_name = format!("temp{index}");
+                austin.write_file(temporary_name.as_bytes(), &fixture.generate_bytes(MIB / 4)).await.unwrap();
+                austin.remove_file(Inode::ROOT, temporary_name.as_bytes()).await.unwrap();
+                simulation.sleep(SAVE_INTERVAL / 2).await;
+            }
+        });
+        let Either::Left((safe_time, _)) = select(pin!(find_safe_time(&fixture)), run_jobs).await else {
+            unreachable!("the jobs do not end")
+        };
+        fixture.destroy_austin().await;
+
+        let steps = steps.take();
+        let safe_index = steps.iter().rposition(|(time, _)| *time <= safe_time).expect("a step is protected");
+        let contents = Vec::from_iter(steps[safe_index..].iter().map(|(_, content)| &content[..]));
+        assert!(fixture.has_any_content(&contents).await, "safe_index={safe_index}, step_count={}", steps.len());
+    });
+}
+
+#[test]
+fn the_lag_covers_a_job_that_deletes_each_file_before_it_writes_the_successor_at_another_path() {
+    for has_step_directories in [false, true] {
+        check_successor_survives(has_step_directories, async |fixture| {
+            fixture.cluster.simulation.sleep(2 * TIMEOUT).await;
+            fixture.cluster.simulation.get_time() - fixture.get_data_age().await
+        });
+    }
+}
+
+#[test]
+fn sync_covers_a_deleted_file_whose_successor_gets_another_path() {
+    for has_step_directories in [false, true] {
+        check_successor_survives(has_step_directories, async |fixture| {
+            fixture.cluster.simulation.sleep(Duration::from_secs(21)).await;
+            let start = fixture.cluster.simulation.get_time();
+            fixture.sync_austin().await;
+            start
+        });
+    }
 }
 
 #[test]

@@ -13,22 +13,18 @@ use crate::touches::{RetainedVersion, decode_touches, load_retained_versions};
 #[derive(Default)]
 pub(super) struct EvictedVersions {
     timestamps: BTreeSet<Timestamp>,
-    /// Whether the progress of a third site can add a version.
-    pub awaits_third_site: bool,
 }
 
 impl EvictedVersions {
     pub async fn load(store: &Store, chunks: &ChunkClient, snapshot: &SiteSnapshot) -> Result<Self, SnapshotError> {
-        let (mut evicted, origins) = (Self::default(), store.attachments.list_active_peers());
+        let mut evicted = Self::default();
         // The window of a retired site can have the only copy of anything, so only an administrator gives it up.
-        for origin in origins.iter().copied() {
+        for origin in store.attachments.list_active_peers() {
             if let Some(points) = snapshot.load_recovery_points(origin).await? {
                 let versions = load_retained_versions(&store.router.layout, snapshot, origin).await?;
-                let settled_elsewhere = store.attachments.find_position_settled_elsewhere(origin);
-                evicted.select_versions(chunks, &points, settled_elsewhere, &versions).await;
+                evicted.select_versions(chunks, &points, &versions).await;
             }
         }
-        evicted.awaits_third_site &= origins.len() > 1;
         Ok(evicted)
     }
 
@@ -36,7 +32,6 @@ impl EvictedVersions {
         &mut self,
         chunks: &ChunkClient,
         points: &RecoveryPoints,
-        settled_elsewhere: u64,
         versions: &BTreeMap<Timestamp, RetainedVersion>,
     ) {
         let (complete, next) = (points.get_window().complete.position, points.find_next_position());
@@ -63,12 +58,6 @@ impl EvictedVersions {
             } else if end <= complete {
                 candidates.push(timestamp);
                 candidate_bytes.push(usage.held_bytes);
-            } else if end <= settled_elsewhere && !is_pending {
-                // A third site holds its successor. That site is complete beyond `end`, so it does not rely on this one in turn.
-                probe!("namespace.version_left_to_third_site");
-                self.timestamps.insert(timestamp);
-            } else {
-                self.awaits_third_site |= end > settled_elsewhere;
             }
         }
         candidate_bytes.reverse();

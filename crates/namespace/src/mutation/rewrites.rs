@@ -1,6 +1,7 @@
 //! Records the versions that a call discards, and finds the predecessors of its operations. See [`crate::rewrites`].
 
 use pandofs_crdt::{Change, EntryChange, FileChange, FileUpdate, Inode, Location, Operation, Plan};
+use pandofs_data_sync::DiscardContext;
 use pandofs_protocol::NameHash;
 use pandofs_runtime::codec::{encode, encode_inline};
 use pandofs_store::{Interrupt, LockMode, Write};
@@ -14,7 +15,7 @@ use crate::rows::{RowKey, decode_stored};
 use crate::stream::Annotations;
 
 impl Mutation<'_, '_> {
-    /// Returns the predecessor or the path hash to publish with `operation`, which belongs to `plan`.
+    /// Returns the predecessor, the discard context or the path hash to publish with `operation`, which belongs to `plan`.
     pub(super) fn track_rewrite(
         &mut self,
         operation: &Operation,
@@ -31,10 +32,12 @@ impl Mutation<'_, '_> {
             }
             (Change::File(FileChange::Unlink { .. }), Some(update)) => {
                 if let Some(location) = find_location(plan, Some(inode), None) {
-                    self.record_unlink(location, update, deltas)?;
+                    annotations.discard = self.record_unlink(location, update, deltas)?;
                 }
             }
-            (Change::File(FileChange::Write { .. }), Some(update)) => self.record_truncation(update),
+            (Change::File(FileChange::Write { .. }), Some(update)) => {
+                annotations.discard = self.record_truncation(update)
+            }
             (Change::DirectoryAttributes(_), _) if Some(inode) == *self.new_inode => {
                 if let Some(location) = find_location(plan, None, Some(inode)) {
                     annotations.path_hash = Some(self.lock_path_hash(location, deltas)?.1.append_name(&location.name));
@@ -85,8 +88,8 @@ impl Mutation<'_, '_> {
         location: &Location,
         update: &FileUpdate,
         deltas: &mut HeaderDeltas,
-    ) -> Result<(), Interrupt> {
-        let Some(version) = self.find_last_chunked_version(update)? else { return Ok(()) };
+    ) -> Result<Option<DiscardContext>, Interrupt> {
+        let Some(version) = self.find_last_chunked_version(update)? else { return Ok(None) };
         let ((shard, path_hash), name_hash) =
             (self.lock_path_hash(location, deltas)?, NameHash::compute(&location.name));
         let key = RowKey::Unlinked(path_hash, name_hash).encode();
@@ -96,7 +99,13 @@ impl Mutation<'_, '_> {
             self.transaction.lock(shard, get_path_lock(path_hash, name_hash), LockMode::Exclusive)?;
             self.transaction.write(shard, Write::Put { key: &key, value: &value });
         }
-        Ok(())
+        Ok(Some(self.create_discard_context(location.parent, &location.name)))
+    }
+
+    fn create_discard_context(&self, parent: Inode, name: &[u8]) -> DiscardContext {
+        let holder = self.user.holder;
+        let sources = [encode_inline(&(holder, parent, name.len() as u64)), encode_inline(&(holder, name))];
+        DiscardContext { uid: self.user.get_uid(), name_classes: sources.map(|source| NameHash::compute(&source).0) }
     }
 
     /// The head version of a file that loses a name, or else the version that a recent truncation has discarded.
@@ -115,13 +124,13 @@ impl Mutation<'_, '_> {
     }
 
     /// Has an effect if the write leaves a file without the chunks that it had.
-    fn record_truncation(&mut self, FileUpdate { inode, before, after }: &FileUpdate) {
+    fn record_truncation(&mut self, FileUpdate { inode, before, after }: &FileUpdate) -> Option<DiscardContext> {
         let find_head = |record| Predecessor::from_head(*inode, record, self.service.store.site);
-        if let Some(version) = before.as_ref().filter(|_| find_head(after).is_none()).and_then(find_head) {
-            let value = encode(&DiscardedVersion { discarded_at: self.transaction.get_timestamp(), version });
-            let home = self.state.shards.get_home_shard(*inode);
-            self.transaction.write(home, Write::Put { key: RowKey::Truncated(*inode).encode(), value });
-        }
+        let version = before.as_ref().filter(|_| find_head(after).is_none()).and_then(find_head)?;
+        let value = encode(&DiscardedVersion { discarded_at: self.transaction.get_timestamp(), version });
+        let home = self.state.shards.get_home_shard(*inode);
+        self.transaction.write(home, Write::Put { key: RowKey::Truncated(*inode).encode(), value });
+        Some(self.create_discard_context(Inode::ROOT, b""))
     }
 
     /// The shard of `location`, and the path hash of its parent. A parent from formats 1 to 3 gets its hash now.

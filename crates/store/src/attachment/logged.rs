@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures_util::future::try_join_all;
-use pandofs_data_sync::{VersionKey, VersionLedger};
+use pandofs_data_sync::{Creations, VersionKey, VersionLedger};
 use pandofs_progress::{RetainedBytes, wait_for_merges};
 use pandofs_storage::KeyRange;
 use pandofs_transport::{ShardId, SiteId};
@@ -97,30 +97,23 @@ impl Attachments {
         store.shards.list_peer_sites().filter(|&site| retirements.get_final_cut(site).is_none()).collect()
     }
 
-    /// The greatest position of `origin` that an intact third site has settled. This node must lead the topology shard.
-    pub fn find_position_settled_elsewhere(&self, origin: SiteId) -> u64 {
-        let store = self.get_store();
-        let gossip = store.replication.gossip.borrow();
-        let is_intact = |&peer: &SiteId| {
-            gossip.is_reachable(store.site, peer)
-                && gossip.get_position(peer).damaged_file_count == 0
-                && !gossip.get_position(store.site).restored_sites.contains(&peer)
-        };
-        let peers = self.list_active_peers().into_iter().filter(|&peer| peer != origin).filter(is_intact);
-        peers.map(|peer| gossip.get_position(peer).settled.get(origin)).max().unwrap_or(0)
-    }
-
     /// The descriptors of the versions that this site has ended, but that a recovery point of another site can need.
     pub async fn list_awaited_versions(&self, snapshot: &SiteSnapshot) -> Result<Vec<Bytes>, SnapshotError> {
         let (store, data, mut descriptors) = (self.get_store(), &**self.get_data(), Vec::new());
         let describe_needs = |peer| store.replication.gossip.borrow().describe_peer_needs(store.site, peer);
         let peer_needs = Vec::from_iter(self.list_active_peers().into_iter().map(describe_needs));
+        let (mut ledgers, mut creations) = (Vec::new(), Creations::default());
         for shard in store.router.layout.list_shards() {
             let mut ledger = VersionLedger::default();
             scan_log(snapshot, shard, store.site, |item| {
-                record_operation(data, store.site, &item, &mut ledger, |_| true)
+                record_operation(data, store.site, &item, &mut ledger, self.get_rewrite_window(), |_| true)
             })
             .await?;
+            creations.add_all(ledger.get_creations());
+            ledgers.push((shard, ledger));
+        }
+        for (shard, mut ledger) in ledgers {
+            ledger.record_creations(&creations);
             let needed = BTreeSet::from_iter(peer_needs.iter().flat_map(|needs| ledger.list_needed_versions(needs)));
             let is_needed = |position, subject| needed.contains(&VersionKey { position, subject });
             let collect_descriptors = |Item { timestamp, payload, attachment, is_merge_record }| {

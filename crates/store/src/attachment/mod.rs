@@ -15,9 +15,10 @@ mod scanner;
 use std::cell::OnceCell;
 use std::collections::BTreeSet;
 use std::rc::{Rc, Weak};
+use std::time::Duration;
 
 use bytes::Bytes;
-use pandofs_data_sync::{Ending, VersionKey, VersionLedger};
+use pandofs_data_sync::{DiscardContext, Ending, VersionKey, VersionLedger};
 use pandofs_runtime::LocalBoxFuture;
 use pandofs_storage::Table;
 use pandofs_transport::{ShardId, SiteId};
@@ -134,6 +135,16 @@ pub trait AttachmentData {
         None
     }
 
+    /// It runs only for an operation that has an ending.
+    fn identify_discard_context(&self, _payload: &[u8]) -> Option<DiscardContext> {
+        None
+    }
+
+    /// The uid for which an operation creates a subject that can have attachments. It runs for every operation.
+    fn identify_creator(&self, _payload: &[u8]) -> Option<u32> {
+        None
+    }
+
     /// The subject of the attachments of an imported row. Without one, they are needed if the source holds them.
     fn identify_row(&self, _key: &[u8]) -> Option<Subject> {
         None
@@ -167,12 +178,14 @@ fn identify_subject(data: &dyn AttachmentData, item: &Item, imported: u64) -> Op
     if item.timestamp <= imported { data.identify_row(&item.payload) } else { data.identify_operation(&item.payload) }
 }
 
-/// Gives one item of the log of `origin` to a ledger of the versions whose sizes pass `is_tracked`.
+/// Gives one item of the log of `origin` to a ledger of the versions whose sizes pass `is_tracked`. Creations go to
+/// the ledger of size 0.
 fn record_operation(
     data: &dyn AttachmentData,
     origin: SiteId,
     item: &Item,
     ledger: &mut VersionLedger,
+    rewrite_window: Duration,
     is_tracked: impl Fn(u64) -> bool,
 ) {
     if item.is_merge_record {
@@ -182,6 +195,12 @@ fn record_operation(
     let create_key = |subject| VersionKey { position: item.timestamp, subject };
     if let Some((subject, ending)) = data.identify_ending(&item.payload, &|subject| ledger.has_subject(subject)) {
         ledger.end_version(create_key(subject), ending, byte_count.unwrap_or(0));
+        if let Some(context) = data.identify_discard_context(&item.payload) {
+            ledger.add_discard_context(create_key(subject), context, rewrite_window);
+        }
+    }
+    if let Some(uid) = is_tracked(0).then(|| data.identify_creator(&item.payload)).flatten() {
+        ledger.add_creation(item.timestamp, uid, rewrite_window);
     }
     if let Some(NamedPredecessor { subject_id, version, successor_id, is_creation }) =
         data.identify_predecessor(&item.payload)

@@ -84,7 +84,14 @@ impl Fetcher {
     fn update_ledger(&self, class_index: usize, segment: &Segment, ledger: &mut VersionLedger) {
         let is_of_class = |byte_count| SizeClass::find_index(byte_count) == class_index;
         for item in segment.items.iter().filter(|item| item.timestamp > self.imported) {
-            record_operation(&*self.data, self.origin, item, ledger, is_of_class);
+            record_operation(
+                &*self.data,
+                self.origin,
+                item,
+                ledger,
+                self.store.shards.options.rewrite_window,
+                is_of_class,
+            );
         }
         ledger.advance_scan(segment.through);
     }

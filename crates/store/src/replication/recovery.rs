@@ -120,8 +120,8 @@ impl Gossip {
             horizon: create_point(position.merged.get(site)),
             settled: position.settled.get(site),
             points: positions.map(|position| (create_point(position), false)).collect(),
-            relayed_positions: Vec::new(),
             awaited_discards: status.aged + 1..status.awaited_markers.last().copied().unwrap_or(0),
+            ..FetchDirective::default()
         }
     }
 }

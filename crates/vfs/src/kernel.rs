@@ -48,6 +48,10 @@ pub trait Kernel {
     /// The kernel's size of the node. It sends no request, and waits for no lock.
     fn read_cached_size(&self, node: NodeId) -> ControlCall<u64>;
 
+    /// Raises the kernel's size to at least `size`, which is positive. Unlike an attribute reply, this zeroes no page, and has effect
+    /// during an edit too. Afterwards it can wait for the lock of the last page.
+    fn raise_size(&self, node: NodeId, size: u64) -> KernelCall<()>;
+
     /// Makes the kernel ask for [`Vfs::get_control_attributes`](crate::Vfs::get_control_attributes). It can ignore them.
     fn refresh_attributes(&self, node: NodeId) -> ControlCall<()>;
 

@@ -238,6 +238,11 @@ impl KernelCache {
         })
     }
 
+    pub fn start_size_raise(&self, node: NodeId, size: u64) -> impl Future<Output = ()> + use<> {
+        let notifications = self.notifications.clone();
+        self.send_blocking_notification(NotificationKind::Pages, move || notifications.raise_size(node, size))
+    }
+
     /// For a name that was given no timeout.
     pub fn start_dentry_removal(&self, location: Location) {
         let notifications = self.notifications.clone();

@@ -173,6 +173,10 @@ impl Kernel for SelfCalls {
         self.start_call(node, Access::Attributes, |file| system_calls::read_size(file, libc::AT_STATX_DONT_SYNC))
     }
 
+    fn raise_size(&self, node: NodeId, size: u64) -> KernelCall<()> {
+        Box::pin(self.kernel_cache.start_size_raise(node, size))
+    }
+
     fn refresh_attributes(&self, node: NodeId) -> ControlCall<()> {
         self.start_call(node, Access::Attributes, |file| {
             system_calls::read_size(file, libc::AT_STATX_FORCE_SYNC).map(drop)

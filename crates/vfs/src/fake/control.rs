@@ -60,6 +60,16 @@ impl Kernel for FakeKernel {
         self.start_call(node, async |_, inode| Ok(inode.size.get()))
     }
 
+    fn raise_size(&self, node: NodeId, size: u64) -> KernelCall<()> {
+        self.start_call(node, async move |_, inode| {
+            if size > inode.size.get() {
+                inode.size.set(size);
+                inode.expire_attributes();
+            }
+            drop(inode.get_page(size - 1).lock.lock().await);
+        })
+    }
+
     fn refresh_attributes(&self, node: NodeId) -> ControlCall<()> {
         self.start_call(node, async move |mount, inode| {
             let version = inode.attribute_version.get();

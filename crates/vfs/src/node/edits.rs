@@ -100,9 +100,6 @@ impl Node {
             self.wait_for_running_updates().await;
             self.drop_range(get_range()).await;
             apply_write(&mut edit)?;
-            if self.get_state().size.has_running_update() && self.has_handle(HandleId::is_mappable) {
-                self.repair_zeroed_bytes(file.get_size());
-            }
             return Ok(edit.finish().await?);
         }
         let kernel_range = request.offset..request.offset.saturating_add(length);
@@ -119,6 +116,7 @@ impl Node {
             }
             let _write = self.start_activity(Activity::CachedWrite { pages: self.align_range(kernel_range.clone()) });
             let mut edit = self.start_edit(file, replaced, Level::Map).await?;
+            self.wait_for_zeroings_before(get_range().end).await;
             let range = get_range();
             if range != kernel_range || self.get_state().pages.may_be_refilled(thread, &range) {
                 invalidate_range(range.clone(), false);
@@ -126,7 +124,8 @@ impl Node {
             if range != kernel_range {
                 invalidate_range(kernel_range.clone(), true);
             }
-            apply_write(&mut edit).inspect(|()| self.repair_zeroed_bytes(file.get_size())).map(|()| edit)
+            self.record_cached_data(&kernel_range);
+            apply_write(&mut edit).map(|()| edit)
         };
         let result = write.await.inspect_err(|_| invalidate_range(kernel_range.clone(), true));
         self.apply_page_event(PageEvent::CachedWriteEnded);
@@ -158,15 +157,13 @@ impl Node {
         let mut running = self.register_edit(thread, 0);
         file.set_thread(ThreadId(thread));
         let mut edit = self.start_edit(file, size..u64::MAX, Level::Write).await?;
+        self.wait_for_zeroings_before(size).await;
+        self.wait_for_size_raise().await;
         let old_size = file.get_size();
         // K9c: the kernel would zero the new last page under a running read. Dirty pages cannot be dropped now.
         if size < old_size && self.has_handle(HandleId::is_readable) && !self.may_have_stores() {
             self.drop_range(size..ALL_PAGES.end).await;
         }
-        if size > old_size && self.may_have_stores() {
-            self.repair_zeroed_bytes(old_size);
-        }
-        self.record_size_change(old_size, size);
         edit.set_size(size)?;
         running.is_growth = size > old_size;
         if size < old_size {
@@ -194,7 +191,7 @@ impl Node {
         if !mode.keeps_size {
             let mut edit = self.start_edit(file, range.end..range.end, Level::Write).await?;
             self.wait_for_running_updates().await;
-            self.repair_zeroed_bytes(range.end.max(file.get_size()));
+            self.prepare_extension(file.get_size(), range.end).await?;
             if range.end > file.get_size() {
                 edit.set_size(range.end)?;
                 running.is_growth = true;

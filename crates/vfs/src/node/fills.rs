@@ -85,8 +85,10 @@ impl Node {
         length: usize,
         is_read_ahead: bool,
     ) -> Result<Bytes, Error> {
+        let mut has_waited_for_zeroing = false;
         loop {
             let data = file.read_pages(offset, length).await?;
+            let end = offset + data.len() as u64;
             self.check_retirement()?;
             let delay = self.get_state().readers.get_next_fill_time().saturating_sub(self.get_time());
             if self.get_state().pages.has_activity(Activity::Suspension) {
@@ -101,9 +103,14 @@ impl Node {
                         .or(Err(Error::RefusedReadAhead))??,
                     false => size.await?,
                 }
+            } else if self.has_zeroing_before(end) && !std::mem::replace(&mut has_waited_for_zeroing, true) {
+                self.wait_for_zeroings_before(end).await;
+            } else if self.needs_size_raise() && !self.has_zeroing_before(u64::MAX) {
+                self.raise_kernel_size().await;
             } else if !delay.is_zero() {
                 self.get_runtime().sleep(delay).await;
             } else {
+                self.record_cached_data(&(offset..end));
                 return Ok(data);
             }
         }

@@ -11,7 +11,6 @@ mod write_backs;
 mod zeroed_bytes;
 
 use std::cell::{Cell, Ref, RefCell};
-use std::ops::Range;
 use std::pin::pin;
 use std::rc::{Rc, Weak};
 use std::sync::Arc;
@@ -25,7 +24,7 @@ use tokio::sync::{Mutex, Notify};
 
 use crate::state::NodeState;
 use crate::state::node_table::{NodeTable, SentSize};
-use crate::state::pages::{Activity, PageEvent};
+use crate::state::pages::{ALL_PAGES, Activity, PageEvent};
 use crate::state::readers::ReaderEvent;
 use crate::state::running_reads::ReadEvent;
 use crate::state::size::SizeEvent;
@@ -73,13 +72,12 @@ pub struct Node {
     is_retired: Cell<bool>,
     has_size_task: Cell<bool>,
     stale_ranges: RefCell<Vec<Rc<write_backs::StaleRange>>>,
-    zeroed_ranges: RefCell<Vec<Range<u64>>>,
-    /// The number of those ranges for which reads wait.
-    repair_count: Cell<usize>,
-    /// While the size is not settled, a lower bound of those that the kernel has had.
-    min_kernel_size: Cell<u64>,
-    /// The size in the last reply to a control thread.
-    pub control_size: Cell<u64>,
+    zeroings: RefCell<Vec<Rc<zeroed_bytes::Zeroing>>>,
+    is_raising_size: Cell<bool>,
+    /// The kernel's size after the last raise, unless the size updates of the node are not preceded by one.
+    raised_size: Cell<Option<u64>>,
+    /// The generation of the size at the start of that raise.
+    raised_generation: Cell<Option<u64>>,
     failed_fill: Cell<Option<fills::FailedFill>>,
 }
 
@@ -125,10 +123,10 @@ impl Node {
             is_retired: Cell::new(false),
             has_size_task: Cell::new(false),
             stale_ranges: RefCell::default(),
-            zeroed_ranges: RefCell::default(),
-            repair_count: Cell::new(0),
-            min_kernel_size: Cell::new(0),
-            control_size: Cell::new(0),
+            zeroings: RefCell::default(),
+            is_raising_size: Cell::new(false),
+            raised_size: Cell::new(None),
+            raised_generation: Cell::new(None),
             failed_fill: Cell::new(None),
         });
         mount.open_nodes.borrow_mut().insert(id, Rc::downgrade(&node));
@@ -154,7 +152,7 @@ impl Node {
         let is_outdated = self.is_retired.get()
             || state.pages.has_outdated_pages()
             || self.has_stale_ranges()
-            || !self.zeroed_ranges.borrow().is_empty();
+            || !self.list_zeroed_ranges(&ALL_PAGES).is_empty();
         if state.pages.has_pages() || is_outdated {
             table.keep_pages(self.id, find_saved_version(file).filter(|_| !is_outdated));
         }

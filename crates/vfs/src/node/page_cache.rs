@@ -85,10 +85,7 @@ impl PageCache for Node {
     fn record_replacement(&self, old_size: u64, new_size: u64) {
         self.failed_fill.take();
         self.expire_attributes();
-        self.record_size_change(old_size, new_size);
-        if new_size > old_size && self.get_state().size.has_running_update() {
-            self.repair_zeroed_bytes(new_size);
-        }
+        self.track_unfinished_call(new_size);
         if old_size != new_size {
             self.apply_size_event(SizeEvent::Invalidated { is_shorter: new_size < old_size });
             if self.has_handle(HandleId::is_readable) {

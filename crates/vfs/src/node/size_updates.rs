@@ -103,6 +103,10 @@ impl Node {
 
     /// Sends the attributes to the kernel, unless that can raise the size before an earlier update has zeroed the last page.
     async fn start_size_update(&self) -> Result<Option<oneshot::Receiver<()>>, NoControlDescriptor> {
+        match self.has_handle(HandleId::is_mappable) {
+            true => self.raise_kernel_size().await,
+            false => self.raised_size.set(None),
+        }
         let has_running_update = self.get_state().size.has_running_update();
         if has_running_update && self.observe_size().await? <= self.find_file_size() {
             return Ok(None);
@@ -161,6 +165,11 @@ impl Node {
 
     /// Returns once the kernel has the size of the file, and no stale bytes.
     pub async fn wait_for_current_cache(&self) -> Result<(), Error> {
+        self.wait_for_size(ATTRIBUTE_TIMEOUT, |_| self.has_current_cache()).await?;
+        if self.zeroings.borrow().is_empty() {
+            return Ok(());
+        }
+        self.wait_for_all_zeroings().await;
         self.wait_for_size(ATTRIBUTE_TIMEOUT, |_| self.has_current_cache()).await
     }
 

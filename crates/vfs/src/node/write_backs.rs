@@ -32,7 +32,7 @@ impl StaleRange {
 
 impl Node {
     pub(super) fn has_stale_ranges(&self) -> bool {
-        !self.stale_ranges.borrow().is_empty() || self.repair_count.get() > 0
+        !self.stale_ranges.borrow().is_empty()
     }
 
     /// Reads wait for the invalidation in their request for the attributes.
@@ -58,8 +58,7 @@ impl Node {
         let find_overlap =
             |stale: &Rc<StaleRange>| Some((intersect_ranges(&stale.get_range(), &range)?, stale.clone()));
         let overlaps = Vec::from_iter(self.stale_ranges.borrow().iter().filter_map(find_overlap));
-        let zeroed_ranges =
-            Vec::from_iter(self.zeroed_ranges.borrow().iter().filter_map(|zeroed| intersect_ranges(zeroed, &range)));
+        let zeroed_ranges = self.list_zeroed_ranges(&range);
         if overlaps.is_empty() && zeroed_ranges.is_empty() {
             return Ok(file.write_back(offset, data).await?);
         }

@@ -55,7 +55,7 @@ impl Vfs {
     /// The attributes for a request on a control descriptor, which must not wait.
     pub fn get_control_attributes(&self, node: NodeId) -> Option<Attributes> {
         let handle = self.find_handle(node)?;
-        handle.node.control_size.set(handle.file.get_size());
+        handle.node.prepare_size_reply(handle.file.get_size());
         Some(handle.file.get_known_attributes())
     }
 
@@ -106,6 +106,7 @@ impl Vfs {
     pub fn finish_attribute_change(&self, thread: u32, node: NodeId, attributes: Attributes) -> Attributes {
         let Some(handle) = self.find_handle(node) else { return attributes };
         handle.node.apply_size_event(SizeEvent::SizeForced { thread });
+        handle.node.apply_size_event(SizeEvent::ZeroingExpected { size: handle.file.get_size() });
         Attributes { size: handle.file.get_size(), ..attributes }
     }
 

@@ -30,6 +30,10 @@ pub enum SizeEvent {
     SizeForced {
         thread: u32,
     },
+    /// After the next reply, the owner of the inode lock can zero the pages from `size` on.
+    ZeroingExpected {
+        size: u64,
+    },
     /// `thread` has sent a request that is no part of an edit.
     RequestArrived {
         thread: u32,
@@ -66,6 +70,7 @@ pub struct SizeState {
     /// The last write can be followed by a further part of the same system call.
     may_write_continue: bool,
     has_unconfirmed_growth: bool,
+    zeroing_size: Option<u64>,
     running_update_count: usize,
 }
 
@@ -89,6 +94,7 @@ impl SizeState {
                 self.start_call(thread);
                 (self.is_forced, self.generation) = (true, self.generation + 1);
             }
+            SizeEvent::ZeroingExpected { size } => self.zeroing_size = Some(size),
             SizeEvent::RequestArrived { thread } => {
                 if thread != UNKNOWN_THREAD && self.unfinished_thread == Some(thread) {
                     self.handle_event(SizeEvent::InodeLocked);
@@ -128,6 +134,7 @@ impl SizeState {
     }
 
     fn end_call(&mut self) {
+        self.zeroing_size = None;
         // The call can have changed a stale size after a running query has read it.
         self.generation += u64::from(self.unfinished_thread.take().is_some() && self.is_stale);
         if std::mem::take(&mut self.is_forced) {
@@ -155,6 +162,11 @@ impl SizeState {
     /// The number of the call that can still change the kernel's size.
     pub fn find_unfinished_call(&self) -> Option<u64> {
         self.unfinished_thread.map(|_| self.call_number)
+    }
+
+    /// The size from which a call that is not known to have ended can zero the pages.
+    pub fn find_zeroing_size(&self) -> Option<u64> {
+        self.zeroing_size
     }
 
     pub fn may_write_continue(&self) -> bool {

@@ -10,7 +10,7 @@ use pandofs_client::{AttributeChanges, FileLock, LockOwner, LockRange};
 use super::inode::{KernelInode, Page};
 use super::{FakeMount, MAX_FILL_BYTES, MAX_WRITE_BYTES, PAGE_BYTES};
 use crate::state::pages::ALL_PAGES;
-use crate::{Error, HandleId, OpenFlags, WriteRequest};
+use crate::{Allocation, Error, HandleId, OpenFlags, WriteRequest};
 
 /// The only descriptor of an open file description, and its shared mapping. Dropping it removes both, without the request
 /// of [`Self::close`].
@@ -173,24 +173,51 @@ impl Descriptor {
         let (is_direct, page) = (self.id.is_direct(), self.inode.get_page(offset));
         let start = (offset - page.offset) as usize;
         let data = &data[..data.len().min(if is_direct { MAX_WRITE_BYTES } else { PAGE_BYTES as usize - start })];
-        let mut page_lock = None;
+        let (mut page_lock, mut data) = (None, data.to_vec());
         if !is_direct {
             page_lock = Some(page.lock.lock().await);
             self.inode.wait_for_write_backs(&(page.offset..page.offset + 1)).await;
             if data.len() as u64 == PAGE_BYTES {
-                page.data.replace(Some(data.to_vec()));
+                page.data.replace(Some(data.clone()));
             }
             if let Some(page_data) = page.data.borrow_mut().as_mut() {
-                page_data[start..][..data.len()].copy_from_slice(data);
+                page_data[start..][..data.len()].copy_from_slice(&data);
                 page_lock = None;
             }
+            page.zeroed_ranges.take();
+            self.mount.inject_delay(&self.mount.write_delay).await;
+            for range in page.zeroed_ranges.take() {
+                (start..).zip(&mut data).filter(|(index, _)| range.contains(index)).for_each(|(_, byte)| *byte = 0);
+            }
         }
+        let data = data.as_slice();
         let request = WriteRequest { offset, data, is_direct, is_append: self.is_append, is_synchronous: false };
         self.mount
             .send_edit(self.thread, async |caller| self.mount.vfs.write_data(caller, self.id, request).await)
             .await?;
         drop(page_lock);
         Ok(data.len() as u64)
+    }
+
+    /// `posix_fallocate`. Like Linux 7.3, it zeroes the pages from the kernel's former size.
+    pub async fn allocate_range(&self, range: Range<u64>) -> Result<(), Error> {
+        let (mount, inode, mode) = (&self.mount, &self.inode, Allocation { zeroes_range: false, keeps_size: false });
+        let _lock = inode.lock.lock().await;
+        inode.is_size_unstable.set(true);
+        let (offset, length) = (range.start, range.end - range.start);
+        let result = mount
+            .send_edit(self.thread, async |caller| {
+                mount.vfs.allocate_range(caller, self.id, offset, length, mode).await
+            })
+            .await;
+        let old_size = inode.size.get();
+        inode.expire_attributes();
+        if result.is_ok() && old_size < range.end {
+            inode.size.set(range.end);
+            inode.zero_pages(mount, old_size..range.end).await;
+        }
+        inode.is_size_unstable.set(false);
+        result
     }
 
     /// `ftruncate`.

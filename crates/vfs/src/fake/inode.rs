@@ -19,6 +19,8 @@ pub struct Page {
     pub lock: Mutex<()>,
     pub data: RefCell<Option<Vec<u8>>>,
     pub is_dirty: Cell<bool>,
+    /// What has been zeroed since the last cached write has copied its data.
+    pub zeroed_ranges: RefCell<Vec<Range<usize>>>,
     /// Keeps the write-backs of the page in order.
     write_back_lock: Mutex<()>,
 }
@@ -75,17 +77,25 @@ impl KernelInode {
 
     /// Zeroes the pages from `size` on, and then drops them all.
     pub async fn truncate_pages(self: &Rc<Self>, mount: &Rc<FakeMount>, size: u64) {
-        for page in self.list_pages(size / PAGE_BYTES * PAGE_BYTES..ALL_PAGES.end) {
+        self.zero_pages(mount, size..ALL_PAGES.end).await;
+        mount.wait_for_scheduler().await;
+        self.invalidate_pages(mount, ALL_PAGES).await;
+    }
+
+    /// Drops the pages within `range` without a write-back, and zeroes the rest of it.
+    pub async fn zero_pages(&self, mount: &FakeMount, range: Range<u64>) {
+        mount.inject_delay(&mount.zeroing_delay).await;
+        for page in self.list_pages(range.start / PAGE_BYTES * PAGE_BYTES..range.end) {
             let _lock = page.lock.lock().await;
-            if page.offset >= size {
+            let (start, end) = (range.start.saturating_sub(page.offset), PAGE_BYTES.min(range.end - page.offset));
+            if end - start == PAGE_BYTES {
                 page.is_dirty.set(false);
                 page.data.take();
             } else if let Some(data) = &mut *page.data.borrow_mut() {
-                data[(size - page.offset) as usize..].fill(0);
+                data[start as usize..end as usize].fill(0);
+                page.zeroed_ranges.borrow_mut().push(start as usize..end as usize);
             }
         }
-        mount.wait_for_scheduler().await;
-        self.invalidate_pages(mount, ALL_PAGES).await;
     }
 
     pub async fn invalidate_pages(self: &Rc<Self>, mount: &Rc<FakeMount>, range: Range<u64>) {

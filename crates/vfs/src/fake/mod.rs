@@ -8,7 +8,7 @@ mod control;
 mod descriptor;
 mod inode;
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -30,6 +30,8 @@ pub struct FakeMount {
     vfs: Vfs,
     inodes: RefCell<HashMap<NodeId, Rc<KernelInode>>>,
     preempted_threads: RefCell<HashSet<u32>>,
+    zeroing_delay: Cell<Duration>,
+    write_delay: Cell<Duration>,
 }
 
 impl FakeMount {
@@ -39,12 +41,30 @@ impl FakeMount {
             client,
             inodes: RefCell::default(),
             preempted_threads: RefCell::default(),
+            zeroing_delay: Cell::default(),
+            write_delay: Cell::default(),
         })
     }
 
     /// For namespace calls.
     pub fn get_client(&self) -> &Client {
         &self.client
+    }
+
+    /// Preempts each thread that has changed the size for `delay`, before it zeroes the pages.
+    pub fn set_zeroing_delay(&self, delay: Duration) {
+        self.zeroing_delay.set(delay);
+    }
+
+    /// Preempts each cached write for `delay`, after it has copied its data to a page from which the request will take it.
+    pub fn set_write_delay(&self, delay: Duration) {
+        self.write_delay.set(delay);
+    }
+
+    async fn inject_delay(&self, delay: &Cell<Duration>) {
+        if !delay.get().is_zero() {
+            self.client.get_runtime().sleep(delay.get()).await;
+        }
     }
 
     /// `open` without `O_CREAT`. The descriptor belongs to `thread`, which must make only one call at a time.

@@ -106,7 +106,13 @@ impl Node {
         let invalidate_range = |range: Range<u64>, is_refused| {
             if let Ok(old_bytes) = file.take_snapshot(&range) {
                 let (offset, data) = (range.start, request.data.to_vec());
-                self.invalidate_stale_range(StaleRange { offset, data, old_bytes, is_refused });
+                self.invalidate_stale_range(StaleRange {
+                    offset,
+                    data,
+                    old_bytes,
+                    is_refused,
+                    current_pages: Default::default(),
+                });
             }
         };
         let is_damaged = self.may_be_zeroed(request.offset, request.data);

@@ -69,6 +69,7 @@ impl Node {
             self.apply_reader_event(ReaderEvent::PagePadded);
         }
         self.apply_read_event(ReadEvent::Answered { thread });
+        self.record_current_pages(&range);
         self.apply_page_event(PageEvent::Filled { thread, range });
         self.apply_turn_event(TurnEvent::Filled { arrival_time: start_time, version: find_saved_version(file) });
         if data.len() as u64 >= MIN_FULL_FILL_BYTES {

@@ -1,5 +1,6 @@
 //! Write-backs, and the pages that can differ from the result of a cached write (K7).
 
+use std::cell::RefCell;
 use std::ops::Range;
 use std::rc::Rc;
 use std::time::Duration;
@@ -22,6 +23,8 @@ pub struct StaleRange {
     pub old_bytes: Snapshot,
     /// If so, the pages have `data` although the file does not. Otherwise they can have `old_bytes`.
     pub is_refused: bool,
+    /// The pages that have been filled since. The kernel waits for the write-backs of a page before it fills it.
+    pub current_pages: RefCell<Vec<Range<u64>>>,
 }
 
 impl StaleRange {
@@ -47,6 +50,11 @@ impl Node {
         });
     }
 
+    /// A store of any value counts in `pages` again.
+    pub(super) fn record_current_pages(&self, pages: &Range<u64>) {
+        self.stale_ranges.borrow().iter().for_each(|stale| stale.current_pages.borrow_mut().push(pages.clone()));
+    }
+
     /// Lets mappings show a write when it returns.
     pub(super) async fn wait_for_unlocked_stale_ranges(&self) {
         let invalidation = self.wait_until(|_| self.stale_ranges.borrow().is_empty());
@@ -65,8 +73,12 @@ impl Node {
         let mut filter = StoreFilter::new(offset, data);
         zeroed_ranges.into_iter().for_each(|zeroed| filter.exclude_zeros(zeroed));
         for (overlap, stale) in overlaps {
-            let old_bytes = stale.old_bytes.read_padded(&overlap).await.map_err(pandofs_client::Error::from)?;
+            let mut old_bytes = stale.old_bytes.read_padded(&overlap).await.map_err(pandofs_client::Error::from)?;
             let new_bytes = &stale.data[(overlap.start - stale.offset) as usize..][..old_bytes.len()];
+            for current in stale.current_pages.borrow().iter().filter_map(|pages| intersect_ranges(pages, &overlap)) {
+                let indexes = (current.start - overlap.start) as usize..(current.end - overlap.start) as usize;
+                old_bytes[indexes.clone()].copy_from_slice(&new_bytes[indexes]);
+            }
             match stale.is_refused {
                 true => filter.exclude_bytes(overlap.start, new_bytes, &old_bytes),
                 false => filter.exclude_bytes(overlap.start, &old_bytes, new_bytes),

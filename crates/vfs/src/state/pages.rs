@@ -93,7 +93,9 @@ impl PageState {
             PageEvent::Populated => self.has_pages = true,
             PageEvent::FoundOutdated => (self.has_pages, self.has_outdated_pages) = (true, true),
             PageEvent::CachedWriteEnded => self.recent_fills = None,
-            PageEvent::AllDropped => (self.has_pages, self.has_outdated_pages) = (false, false),
+            PageEvent::AllDropped => {
+                (self.has_pages, self.has_outdated_pages, self.recent_fills) = (false, false, None)
+            }
             PageEvent::FillEnded { thread, range } => {
                 self.continuations.retain(|&continuation| continuation != (thread, range.start));
                 if range.end - range.start >= MIN_FULL_FILL_BYTES {

@@ -4,3 +4,4 @@ mod fixture;
 mod handles;
 mod mappings;
 mod sizes;
+mod zeroed_bytes;

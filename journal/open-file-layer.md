@@ -83,6 +83,7 @@ A model tester found two losses without any fault. The kernel zeroes cached page
 Holding the inode lock during each size update was not built: the writer has that lock while it waits for the page of a fill, which waits for the size.
 
 Direct handles cost a request for each `read` through `O_RDWR`, as in version 0.3.0. Such a read needs no delegation any more, and K16 is not needed for it.
+That form of K17 still lost 1 of about 31,000 records. [Zeroed pages](zeroed-pages.md) describes its replacement.
 
 ## Slow cases
 
@@ -90,11 +91,7 @@ Direct handles cost a request for each `read` through `O_RDWR`, as in version 0.
 
 ## Open points
 
-- With the first form of K17, a model tester still lost 1 of about 31,000 records. K17 then came to wait for the inode lock, because a call can zero a page after it has set the size.
-  That cause is a guess. Afterwards 0 of about 9,700 records were lost, which is too few to confirm it, so the known issue stays and the case is an extended one.
 - No mount uses `is_delegated_elsewhere` any more. It can be removed from the protocol and the client.
-- Before Linux 6.6, the mount recognizes a zeroed write only while the size update is still running, and it can refuse a write of real zeros then. That check has not been run on such a kernel.
-- Until K17 has invalidated its range, a mapping can show the zeros, and a store of a zero byte into that range is lost. That takes a few milliseconds after an extension that had to wait for the delegation.
 - Before Linux 6.6, a cached write that extends a file makes the kernel ignore all sizes. If it waits for the page of another thread's fill while another mount
   shortens the file, that `read` fails with `EIO` after 2 s, since its page would be padded with zeros. `random_calls` stalled like this once in about 300 s.
   Answering from a snapshot of the former version would avoid the error.

@@ -59,6 +59,7 @@ describe the code as it was when they were written. [The manual](../README.md#do
 - [The leader's side of file delegations](delegation-leader.md)
 - [The calls that a mount makes on itself](control-descriptors.md)
 - [Stores that are lost before Linux 6.2](lost-stores.md)
+- [Pages that the kernel zeroes](zeroed-pages.md)
 - [Cache coherence](cache-coherence.md)
 - [File locks, signals and untrusted clients](file-locks.md)
 - [Working directories that another mount moves or removes](working-directories.md)

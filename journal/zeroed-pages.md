@@ -39,7 +39,7 @@ data enters the page earlier, write-backs ignore its zeros until it has been inv
 
 ## Causes that the kernel model shows
 
-`crates/vfs/tests/mounts/zeroed_bytes.rs` delays the zeroing by up to 1.5 s. Five of its seven tests fail with the first form.
+`crates/vfs/tests/mounts/zeroed_bytes.rs` delays the zeroing by up to 1.5 s. Five of its first seven tests fail with the first form.
 
 | Loss | Cause |
 |---|---|
@@ -48,8 +48,10 @@ data enters the page earlier, write-backs ignore its zeros until it has been inv
 | A cached write saved zeros, as before Linux 6.6 | The update had ended when the request arrived. It now counts until the mount has had the inode lock. One zero refuses the write, since the kernel can zero the page while the request is being read. |
 | A store of zero over a fresh cached write was lost | K7 took it for the old byte, although the page had been filled again. K7 now ends for a page at its next fill. |
 
-## Open points
+## Stores that cannot be recovered
 
-- A store beyond the size of a truncation is lost if the file has grown again and that zeroing has not ended. It then waits for the page of the same fill that the store needs.
-  Lowering the size only under the delegation would make that rarer, but `stat` would wait for silent holders, and `ftruncate` could still not wait for an update whose write-back it blocks.
-- K7 still takes a store of the old value for a stale byte until its invalidation has reached the page. The write waits 5 ms for that, and cannot wait longer, because it can hold that page's lock.
+In two races, the mount cannot tell whether a store was lost. It then fails the next `msync`, `fsync` or `close` of each mappable handle, even if none was.
+
+- A page with data beyond a tracked zeroing is written back, or a later page is filled, which the zeroing would drop. Failing the fill instead would kill programs that only use the bytes
+  before that size. Lowering the size only under the delegation was not built: `stat` would wait for silent holders, and `ftruncate` could still not wait for an update whose write-back it blocks.
+- K7 ignores a byte after its write has been answered. The write waits 5 ms for the invalidation, and no longer, because it can hold that page's lock.

@@ -50,7 +50,9 @@ impl From<VfsError> for Failure {
             VfsError::OutdatedNode => Errno::ESTALE,
             VfsError::RefusedReadAhead => return Errno::EIO.into(),
             VfsError::NoSuchOffset => Errno::ENXIO,
-            VfsError::RetiredNode | VfsError::StaleSize | VfsError::ZeroedWrite => Errno::EIO,
+            VfsError::RetiredNode | VfsError::StaleSize | VfsError::ZeroedWrite | VfsError::UncertainStores => {
+                Errno::EIO
+            }
         };
         Self::new(errno, error)
     }

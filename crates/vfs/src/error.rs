@@ -17,6 +17,8 @@ pub enum Error {
     StaleSize,
     #[error("another mount has changed the size during the write, so the kernel can have zeroed its data; repeat it")]
     ZeroedWrite,
+    #[error("a store to a mapping can have been lost beside a truncation or write of its page; repeat the stores")]
+    UncertainStores,
     /// The kernel does not report it, and asks again for the pages that it needs.
     #[error("the read-ahead keeps pages locked for which another call waits")]
     RefusedReadAhead,

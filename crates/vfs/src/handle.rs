@@ -23,6 +23,8 @@ pub struct Handle {
     /// Whether a create has returned the handle, and the kernel has yet to ask for the attributes in that system call.
     pub(crate) awaits_permission_check: Cell<bool>,
     pub(crate) has_locked: Cell<bool>,
+    /// A store to a mapping can have been lost, and no `fsync` or `close` of this handle has reported that yet.
+    pub(crate) has_uncertain_stores: Cell<bool>,
     /// The kernel has sent the release, so the handle has no descriptor or mapping.
     pub(crate) is_released: Cell<bool>,
 }
@@ -51,6 +53,11 @@ impl Handle {
             self.node.wait_for_current_cache().await?;
         }
         Ok(self.file.get_known_attributes())
+    }
+
+    /// Call after a commit. Each error is reported once.
+    pub(crate) fn check_stores(&self) -> Result<(), Error> {
+        if self.has_uncertain_stores.take() { Err(Error::UncertainStores) } else { Ok(()) }
     }
 
     /// Call before an edit. The inode lock keeps other callers from editing the file meanwhile.

@@ -48,6 +48,7 @@ impl Kernel for FakeKernel {
     fn invalidate_pages(&self, node: NodeId, range: Range<u64>) -> KernelCall<()> {
         self.start_call(node, async |mount, inode| {
             inode.expire_attributes();
+            mount.inject_delay(&mount.invalidation_delay).await;
             inode.invalidate_pages(&mount, range).await;
         })
     }

@@ -32,6 +32,7 @@ pub struct FakeMount {
     preempted_threads: RefCell<HashSet<u32>>,
     zeroing_delay: Cell<Duration>,
     write_delay: Cell<Duration>,
+    invalidation_delay: Cell<Duration>,
 }
 
 impl FakeMount {
@@ -43,6 +44,7 @@ impl FakeMount {
             preempted_threads: RefCell::default(),
             zeroing_delay: Cell::default(),
             write_delay: Cell::default(),
+            invalidation_delay: Cell::default(),
         })
     }
 
@@ -59,6 +61,11 @@ impl FakeMount {
     /// Preempts each cached write for `delay`, after it has copied its data to a page from which the request will take it.
     pub fn set_write_delay(&self, delay: Duration) {
         self.write_delay.set(delay);
+    }
+
+    /// Preempts each invalidation of the mount for `delay`, before it reaches a page.
+    pub fn set_invalidation_delay(&self, delay: Duration) {
+        self.invalidation_delay.set(delay);
     }
 
     async fn inject_delay(&self, delay: &Cell<Duration>) {

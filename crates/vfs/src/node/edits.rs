@@ -112,6 +112,7 @@ impl Node {
                     old_bytes,
                     is_refused,
                     current_pages: Default::default(),
+                    is_answered: Default::default(),
                 });
             }
         };

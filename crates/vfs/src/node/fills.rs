@@ -111,7 +111,7 @@ impl Node {
             } else if !delay.is_zero() {
                 self.get_runtime().sleep(delay).await;
             } else {
-                self.record_cached_data(&(offset..end));
+                self.record_filled_data(&(offset..end));
                 return Ok(data);
             }
         }

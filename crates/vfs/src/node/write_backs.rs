@@ -1,6 +1,6 @@
 //! Write-backs, and the pages that can differ from the result of a cached write (K7).
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::ops::Range;
 use std::rc::Rc;
 use std::time::Duration;
@@ -25,6 +25,8 @@ pub struct StaleRange {
     pub is_refused: bool,
     /// The pages that have been filled since. The kernel waits for the write-backs of a page before it fills it.
     pub current_pages: RefCell<Vec<Range<u64>>>,
+    /// The write has been answered, so a stale byte can also be a later store.
+    pub is_answered: Cell<bool>,
 }
 
 impl StaleRange {
@@ -59,6 +61,16 @@ impl Node {
     pub(super) async fn wait_for_unlocked_stale_ranges(&self) {
         let invalidation = self.wait_until(|_| self.stale_ranges.borrow().is_empty());
         let _ = self.get_runtime().run_with_timeout(LOCKED_PAGE_TIMEOUT, invalidation).await;
+        self.stale_ranges.borrow().iter().for_each(|stale| stale.is_answered.set(true));
+    }
+
+    /// Fails the next `msync`, `fsync` or `close` of each handle that can be mapped.
+    pub(super) fn report_uncertain_stores(&self) {
+        while let Some(handle) =
+            self.find_handle(|handle| handle.id.is_mappable() && !handle.has_uncertain_stores.get())
+        {
+            handle.has_uncertain_stores.set(true);
+        }
     }
 
     pub async fn write_back(&self, file: &File, offset: u64, data: &[u8]) -> Result<(), Error> {
@@ -67,21 +79,28 @@ impl Node {
             |stale: &Rc<StaleRange>| Some((intersect_ranges(&stale.get_range(), &range)?, stale.clone()));
         let overlaps = Vec::from_iter(self.stale_ranges.borrow().iter().filter_map(find_overlap));
         let zeroed_ranges = self.list_zeroed_ranges(&range);
+        if self.has_zeroed_page(&range) {
+            self.report_uncertain_stores();
+        }
         if overlaps.is_empty() && zeroed_ranges.is_empty() {
             return Ok(file.write_back(offset, data).await?);
         }
         let mut filter = StoreFilter::new(offset, data);
         zeroed_ranges.into_iter().for_each(|zeroed| filter.exclude_zeros(zeroed));
         for (overlap, stale) in overlaps {
+            let is_answered = stale.is_answered.get();
             let mut old_bytes = stale.old_bytes.read_padded(&overlap).await.map_err(pandofs_client::Error::from)?;
             let new_bytes = &stale.data[(overlap.start - stale.offset) as usize..][..old_bytes.len()];
             for current in stale.current_pages.borrow().iter().filter_map(|pages| intersect_ranges(pages, &overlap)) {
                 let indexes = (current.start - overlap.start) as usize..(current.end - overlap.start) as usize;
                 old_bytes[indexes.clone()].copy_from_slice(&new_bytes[indexes]);
             }
-            match stale.is_refused {
+            let has_stale_bytes = match stale.is_refused {
                 true => filter.exclude_bytes(overlap.start, new_bytes, &old_bytes),
                 false => filter.exclude_bytes(overlap.start, &old_bytes, new_bytes),
+            };
+            if has_stale_bytes && is_answered {
+                self.report_uncertain_stores();
             }
         }
         for range in filter.list_store_ranges() {

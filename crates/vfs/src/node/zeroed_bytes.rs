@@ -116,6 +116,20 @@ impl Node {
         }
     }
 
+    /// Like [`Self::record_cached_data`]. A zeroing drops the later pages with their stores, and no write-back would show that.
+    pub(super) fn record_filled_data(&self, range: &Range<u64>) {
+        self.record_cached_data(range);
+        let is_dropped = |zeroing: &Rc<Zeroing>| !zeroing.has_ended.get() && zeroing.range.end < range.end;
+        if !range.is_empty() && self.zeroings.borrow().iter().any(is_dropped) {
+            self.report_uncertain_stores();
+        }
+    }
+
+    /// Whether the write-back of `range` is of a page in which a zeroing can have erased stores, or hidden them by its size.
+    pub(super) fn has_zeroed_page(&self, range: &Range<u64>) -> bool {
+        !self.list_zeroed_ranges(&self.align_range(range.clone())).is_empty()
+    }
+
     /// The parts of `range` in which a zero of a page can stand for other data.
     pub(super) fn list_zeroed_ranges(&self, range: &Range<u64>) -> Vec<Range<u64>> {
         let zeroings = self.zeroings.borrow();

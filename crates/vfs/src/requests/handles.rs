@@ -95,6 +95,7 @@ impl Vfs {
             may_truncate: Cell::new(false),
             awaits_permission_check: Cell::new(false),
             has_locked: Cell::new(false),
+            has_uncertain_stores: Cell::new(false),
             is_released: Cell::new(false),
         });
         node.add_handle(&handle);
@@ -130,7 +131,9 @@ impl Vfs {
     }
 
     pub async fn sync_file(&self, id: HandleId) -> Result<(), Error> {
-        Ok(self.get_handle(id)?.file.sync().await?)
+        let handle = self.get_handle(id)?;
+        handle.file.sync().await?;
+        handle.check_stores()
     }
 
     /// Serves `close`, which releases the `fcntl` locks of `owner`.
@@ -138,7 +141,8 @@ impl Vfs {
         let handle = self.get_handle(id)?;
         handle.finish_open();
         handle.node.record_new_call(thread);
-        Ok(handle.file.close_descriptor(owner).await?)
+        handle.file.close_descriptor(owner).await?;
+        handle.check_stores()
     }
 
     /// The `close` of a killed process is answered without its outcome.

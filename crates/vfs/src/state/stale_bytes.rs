@@ -14,11 +14,16 @@ impl<'a> StoreFilter<'a> {
         Self { offset, data, is_stale: vec![false; data.len()] }
     }
 
-    /// The pages can have `stale` instead of `current` at `offset`. Both lie within the write-back.
-    pub fn exclude_bytes(&mut self, offset: u64, stale: &[u8], current: &[u8]) {
+    /// The pages can have `stale` instead of `current` at `offset`. Both lie within the write-back. Returns whether that has such
+    /// a byte.
+    pub fn exclude_bytes(&mut self, offset: u64, stale: &[u8], current: &[u8]) -> bool {
+        let mut has_stale_bytes = false;
         for (index, (stale, current)) in ((offset - self.offset) as usize..).zip(stale.iter().zip(current)) {
-            self.is_stale[index] |= stale != current && self.data[index] == *stale;
+            if stale != current && self.data[index] == *stale {
+                (self.is_stale[index], has_stale_bytes) = (true, true);
+            }
         }
+        has_stale_bytes
     }
 
     /// The kernel can have zeroed `range` of the file, which lies within the write-back.

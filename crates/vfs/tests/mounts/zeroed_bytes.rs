@@ -89,7 +89,7 @@ fn late_zeroing_of_a_truncation_keeps_the_bytes_written_since() {
                 sleep_for(&fixture, delay).await;
             };
             fixture.repeat_during(extension, async || store_byte(&mapped, 0, 3).await).await;
-            mapped.sync().await.unwrap();
+            assert!(matches!(mapped.sync().await, Ok(()) | Err(Error::UncertainStores)));
             let expected = [&[3][..], &[1; 99], &[2; 100], &[0; 50]].concat();
             assert_eq!(fixture.read_saved_content().await, expected, "delay: {delay:?}, is_own_write: {is_own_write}");
         });
@@ -124,7 +124,7 @@ fn allocation_that_outlasts_its_delegation_keeps_the_bytes_of_the_next_holder() 
             store_byte(&mapped, 0, 3).await;
         };
         join(allocator.allocate_range(100..200), join(delay_grant, write_and_store)).await.0.unwrap();
-        mapped.sync().await.unwrap();
+        assert_eq!(mapped.sync().await, Err(Error::UncertainStores));
         assert_eq!(fixture.read_saved_content().await, [&[3][..], &[1; 99], &[2; 100]].concat());
     });
 }
@@ -187,6 +187,47 @@ fn mounts_that_extend_one_mapped_file_keep_every_record() {
             let content = fixture.read_saved_content().await;
             let wrong_records = Vec::from_iter(content.chunks(4).enumerate().filter(|(_, record)| *record != RECORD));
             assert_eq!((content.len() as u64, wrong_records), (RECORD_COUNT * 4, vec![]), "delay: {delay:?}");
+        });
+    }
+}
+
+#[test]
+fn store_beyond_a_truncation_of_another_mount_is_saved_or_reported() {
+    for delay in DELAYS {
+        run_test(&[1; 300], async |fixture| {
+            let mount = fixture.create_mount(AUSTIN);
+            let (mapped, other) = (fixture.open_file(&mount, READ_WRITE).await, fixture.open_on_new_mount(WRITE).await);
+            mount.set_zeroing_delay(delay);
+            other.set_size(100).await.unwrap();
+            other.sync().await.unwrap();
+            other.write_at(100, &[2; 100]).await.unwrap();
+            // The kernel maps the whole page, also beyond its size.
+            store_byte(&mapped, 0, 3).await;
+            let is_in_file = mapped.store_byte(150, |_| 0).await.unwrap();
+            let result = mapped.sync().await;
+            let is_saved = is_in_file && fixture.read_saved_content().await[150] == 0;
+            assert_eq!(result, if is_saved { Ok(()) } else { Err(Error::UncertainStores) }, "delay: {delay:?}");
+            sleep_for(&fixture, 2 * delay).await;
+            store_byte(&mapped, 150, 0).await;
+            mapped.sync().await.unwrap();
+            assert_eq!(fixture.read_saved_content().await[149..152], [2, 0, 2], "delay: {delay:?}");
+        });
+    }
+}
+
+#[test]
+fn store_that_undoes_a_cached_write_is_saved_or_reported() {
+    for delay in DELAYS {
+        run_test(&[1; 100], async |fixture| {
+            let mount = fixture.create_mount(AUSTIN);
+            let (reader, writer) = (fixture.open_file(&mount, READ).await, fixture.open_file(&mount, READ_WRITE).await);
+            reader.read_at(0, 100).await.unwrap();
+            mount.set_invalidation_delay(delay);
+            writer.write_at(0, &[2]).await.unwrap();
+            store_byte(&writer, 0, 1).await;
+            let result = writer.sync().await;
+            let is_saved = fixture.read_saved_content().await[0] == 1;
+            assert_eq!(result, if is_saved { Ok(()) } else { Err(Error::UncertainStores) }, "delay: {delay:?}");
         });
     }
 }

@@ -113,7 +113,9 @@ disk, so the oracle now adds openings up. That version passed seeds 0 to 11 and 
 
 A later review kept that sum, and removed two excuses that the rule does not give. A move out of one private directory had also excused what another
 site wrote after moving the directory into a different one. And a `chmod 755` had counted for ever, although a `chmod 700` had followed it. A second
-workload consists mostly of directory moves.
+workload consists mostly of directory moves. The first version of this oracle asked that one move removed all barriers. It rejected 4 of 380 such histories.
+In the three that were read, one site had taken a directory out of two private ones in two deliberate moves, so the removals now add up. No other history of those, or of 312 of
+the first workload, failed. The default seeds also pass without the reports of undone moves, whose leaks only the tests of `exposure.rs` show.
 
 A wrong guess cost some time: the first tests showed no restriction at two of three sites. The test helper had waited 4 s for a merge, and
 a stream whose request a partition has dropped continues only after 10 s.

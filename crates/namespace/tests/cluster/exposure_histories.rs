@@ -163,7 +163,7 @@ impl Oracle {
                 });
             }
         }
-        self.openings.retain(|opening| opening.gained_path_audience | opening.gained_mode != 0);
+        self.openings.retain(|opening| opening.gained_mode != 0 || !opening.removed_barriers.is_empty());
     }
 
     /// Those whom openings admit to `written`. Calls must have put it where they were excluded, and openings must have removed
@@ -179,14 +179,7 @@ impl Oracle {
                 let mut path_audience = edge.path_audience | previous.get(&edge.parent).copied().unwrap_or(0);
                 let mode = edge.parent_mode | self.compute_gained_mode(edge.parent, edge);
                 for opening in self.openings.iter().filter(is_applicable) {
-                    // A move removes only the barriers that its own site has shown above the directory.
-                    let find_remaining = |(ancestor, excluded): (&Inode, &Audience)| {
-                        excluded
-                            & !opening.removed_barriers.get(ancestor).unwrap_or(&0)
-                            & !self.compute_gained_mode(*ancestor, edge)
-                    };
-                    let excluded = edge.barriers.iter().map(find_remaining).fold(0, |left, right| left | right);
-                    path_audience |= opening.gained_path_audience & !excluded;
+                    path_audience |= opening.gained_path_audience & !self.compute_remaining_barriers(edge);
                 }
                 *audiences.entry(edge.child).or_default() |=
                     path_audience & mode & !(edge.path_audience & edge.parent_mode);
@@ -195,6 +188,21 @@ impl Oracle {
                 return audiences.get(&written.file).copied().unwrap_or(0);
             }
         }
+    }
+
+    /// Those whom an ancestor of the parent of `edge` excludes, and no call that `edge` has not observed has admitted. A move counts
+    /// only for the barriers that its own site has shown above its directory.
+    fn compute_remaining_barriers(&self, edge: &Edge) -> Audience {
+        let is_on_path = |directory| directory == edge.parent || edge.barriers.contains_key(&directory);
+        let moves =
+            self.openings.iter().filter(|each| is_on_path(each.directory) && !edge.event.has_observed(each.event));
+        edge.barriers.iter().fold(0, |remaining, (&ancestor, excluded)| {
+            let removed = moves
+                .clone()
+                .filter_map(|each| each.removed_barriers.get(&ancestor))
+                .fold(0, |left, right| left | right);
+            remaining | excluded & !removed & !self.compute_gained_mode(ancestor, edge)
+        })
     }
 
     /// What the calls that `edge` has not observed have added to the mode of `directory`.

@@ -24,7 +24,7 @@ pub enum FilesetCall {
     SetPolicy { fileset: FilesetId, settings: Vec<PolicySetting>, expected_writer: Option<VersionId> },
     /// `Usage`: the part of one data shard. Without a `fileset`, it has all that have files or a policy, and needs root.
     ReadUsage { shard: ShardId, fileset: Option<FilesetId> },
-    /// `SizeLimit`: the largest size that the quotas now allow the file `inode`.
+    /// `SizeLimit`: the largest size that the quotas now allow the file `inode`. Needs this site to be a writer.
     GetSizeLimit { inode: Inode },
 }
 

@@ -61,7 +61,7 @@ impl Edit<'_> {
 
     fn check_new_size(&self, size: u64) -> Result<(), Error> {
         let is_refused = self.size_limit.is_some_and(|limit| size > limit.max(self.file.get_size()));
-        if is_refused { Err(NamespaceError::QuotaExceeded.into()) } else { Ok(()) }
+        if is_refused { Err(self.file.report_refusal(NamespaceError::QuotaExceeded.into())) } else { Ok(()) }
     }
 
     fn apply_change(&mut self, kind: EditKind, change: impl FnOnce() -> Result<(), ChunkError>) -> Result<(), Error> {
@@ -123,7 +123,8 @@ impl File {
                 needs_change = true;
             } else if size_limit.is_none() && buffer.shared.needs_size_limit(growth_offset, growth_length) {
                 drop(waiter);
-                size_limit = Some(Box::pin(buffer.fetch_size_limit(&caller)).await?);
+                let result = Box::pin(buffer.fetch_size_limit(&caller)).await;
+                size_limit = Some(result.map_err(|error| self.report_refusal(error))?);
             } else if !buffer.editor.is_dirty()
                 && buffer.editor.may_lack_chunks()
                 && fetched_base != base

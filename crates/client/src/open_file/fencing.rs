@@ -18,7 +18,9 @@ impl Buffer {
     pub fn observe_error(self: &Rc<Self>, error: Error) {
         match error {
             Error::Namespace(NamespaceError::LocksLost) => self.get_locks().forget_locks(),
-            Error::Namespace(NamespaceError::QuotaExceeded) => self.shared.set_unchecked_size(Some(0)),
+            Error::Namespace(NamespaceError::QuotaExceeded | NamespaceError::NotWriter) => {
+                self.shared.set_unchecked_size(Some(0))
+            }
             Error::Namespace(NamespaceError::InodeReused) => self.fence_handles(error),
             _ => {}
         }

@@ -7,10 +7,10 @@ use std::sync::atomic::Ordering;
 
 use pandofs_protocol::{Call, FilesetCall};
 
-use super::APPEND;
 use super::acquisition::Caller;
 use super::buffer::Buffer;
 use super::shared_file::SharedBuffer;
+use super::{APPEND, File};
 use crate::Error;
 use crate::error::expect_reply;
 
@@ -35,7 +35,7 @@ impl SharedBuffer {
     }
 }
 
-/// The offset and the length for an edit that [replaces](super::File::start_edit) `range`.
+/// The offset and the length for an edit that [replaces](File::start_edit) `range`.
 pub(super) fn describe_growth(range: &Range<u64>) -> (Option<u64>, u64) {
     match range.end {
         _ if *range == APPEND => (None, ASSUMED_APPEND_BYTES),
@@ -44,8 +44,18 @@ pub(super) fn describe_growth(range: &Range<u64>) -> (Option<u64>, u64) {
     }
 }
 
+impl File {
+    /// Returns `error`. If the node has refused earlier edits for the same cause, the handle now knows of that.
+    pub(super) fn report_refusal(&self, error: Error) -> Error {
+        if self.buffer.lock_state().find_error_since(0) == Some(error) {
+            self.record_reported_error(error);
+        }
+        error
+    }
+}
+
 impl Buffer {
-    /// The largest size that the quotas now allow.
+    /// The largest size that the quotas now allow. Fails if this site is not the writer of the fileset.
     pub async fn fetch_size_limit(&self, caller: &Caller) -> Result<u64, Error> {
         let call = Call::Fileset(FilesetCall::GetSizeLimit { inode: self.get_inode() });
         let limit = loop {

@@ -106,7 +106,7 @@ fn an_entry_on_the_wrong_shard_is_found() {
 
 #[test]
 fn wrong_derived_state_is_found() {
-    let corruptions: [fn(&mut SiteRows); 9] = [
+    let corruptions: [fn(&mut SiteRows); 10] = [
         |rows| rows.edit_row(RowKey::Header(rows.find_inode("big")), |header: &mut Header| header.file_count += 1),
         |rows| rows.edit_row(RowKey::Header(rows.find_inode("big")), |header: &mut Header| header.is_split = false),
         |rows| {
@@ -118,6 +118,7 @@ fn wrong_derived_state_is_found() {
             rows.edit_row(key, |record: &mut DirectoryRecord| record.file_partitions = 0);
         },
         |rows| rows.edit_row(RowKey::Counts, |counts: &mut Counts| counts.tombstone_count += 1),
+        |rows| rows.remove_row(|key| matches!(key, RowKey::Usage { .. })),
         |rows| rows.remove_row(|key| matches!(key, RowKey::Split(_))),
         |rows| rows.remove_row(|key| matches!(key, RowKey::AccessRace(_))),
         |rows| rows.remove_row(|key| matches!(key, RowKey::Alias(_))),

@@ -83,13 +83,20 @@ fn assert_archive_opens(archive: &Path) {
     assert_eq!(sites[0]["tree_digest"], sites[1]["tree_digest"]);
 }
 
-/// Earlier releases have counted neither hard links nor conflict copies, so the leaders first recount them.
+/// Earlier releases have counted neither usage, hard links nor conflict copies, so the leaders first recount them.
 fn wait_for_counts(cluster: &TestCluster, site_index: usize) {
     let script = "find ! -type d -printf . | wc -c; find -mindepth 1 -type d -printf . | wc -c";
     let expected = run_script(&cluster.list_mounts()[site_index], script);
     wait_until("the counts of `status` equal those of `find`", || {
         let site = &cluster.query_json("status")["sites"][site_index];
         expected.lines().eq([site["file_count"].to_string(), site["directory_count"].to_string()])
+    });
+    let mount = &cluster.list_mounts()[site_index];
+    let script = r"find ! -type d -printf '%i %s\n' | sort -u | awk '{ bytes += $2 } END { print bytes, NR }'";
+    let expected = run_script(mount, script);
+    wait_until("the usage equals the sizes that `find` shows", || {
+        let usage: serde_json::Value = serde_json::from_str(&run_script(mount, "pandofs usage --json")).unwrap();
+        expected.trim() == format!("{} {}", usage["bytes"], usage["file_count"]) && usage["is_counting"] == false
     });
 }
 

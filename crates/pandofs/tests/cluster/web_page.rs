@@ -20,6 +20,7 @@ setTimeout(() => {
     title: page.title,
     clipped_count: [...page.querySelectorAll("td, td *, .problem *")].filter(isClipped).length,
     path_width: page.querySelector('#conflicts td:has(code)').getBoundingClientRect().width,
+    fileset_size: page.querySelector('#filesets .badge').textContent,
     conflict_heading: page.querySelector('#conflict-count').textContent,
   });
 }, 4000);
@@ -32,8 +33,13 @@ fn create_state() -> String {
     let recent =
         (0..20).map(|index| json!({"kind": "concurrent_write", "path": path(index), "site": "munich", "time": index}));
     let conflicts = json!({"austin": {"counts": {"concurrent_write": 25}, "recent": Vec::from_iter(recent)}});
-    json!({"report": ClusterReport::new(0.0, sites, Vec::new(), Vec::new()), "history": [], "conflicts": conflicts})
-        .to_string()
+    let fileset = json!({
+        "path": "/projects/falcon/verification/regressions/nightly", "bytes": 1u64 << 40, "quota_bytes": 1u64 << 40,
+        "file_count": 1200, "quota_files": null, "writer": "none", "handover_to": "bengaluru",
+        "users": [{"uid": 1001, "bytes": 1u64 << 39, "quota_bytes": 1u64 << 39}],
+    });
+    let report = ClusterReport::new(0.0, sites, Vec::new(), Vec::new());
+    json!({"report": report, "history": [], "conflicts": conflicts, "filesets": {"austin": [fileset]}}).to_string()
 }
 
 /// Serves the state once, and then fails like a monitor that has stopped. Returns after a request for `/stop`.
@@ -74,5 +80,6 @@ fn the_page_fits_a_phone_and_says_when_it_is_incomplete_or_stale() {
     assert_eq!(measured["title"], "PandoFS: no update");
     assert_eq!(measured["clipped_count"], 0);
     assert!(measured["path_width"].as_f64().unwrap() > 280.0, "{measured}");
+    assert!(measured["fileset_size"].as_str().unwrap().contains("TiB of 1"), "{measured}");
     assert!(measured["conflict_heading"].as_str().unwrap().starts_with("the newest 20 of 25 unresolved"), "{measured}");
 }

@@ -30,3 +30,5 @@ The kernel answers `getcwd` without a request, no notification moves a dentry, a
 `getcwd` is right about 0.4 s after the move, not directly after it. The mount misses a process that `/proc` does not show, one that reaches the
 mount by a path that the mount's own namespace lacks, and one that may not search the new path. It does not see `O_PATH` descriptors. For those, `fstat`
 first returned the last attributes after a purge. They could lack a later change, so it now fails with `ESTALE`.
+The same rule for FIFOs failed `descriptor_calls_miss_their_file`, in which `fchmod` of an open one must work. The kernel sends no request when it opens
+a FIFO, so the mount cannot lease the record, and a FIFO keeps its last attributes.

@@ -42,9 +42,10 @@ impl LastAttributes {
     pub fn complete_result(&self, node: NodeId, result: Result<Attributes, Error>) -> Result<Attributes, Error> {
         match (result, self.0.borrow().get(&node)) {
             (Ok(Attributes { link_count: 0, .. }), Some((last, true))) => Ok(*last),
-            // Attributes from before another mount's removal can lack a later change.
-            (Err(error), Some((last, _))) if error.is_not_found() => match last.link_count {
-                0 => Ok(*last),
+            // Attributes from before another mount's removal can lack a later change. An open FIFO must keep working.
+            (Err(error), Some((last, _))) if error.is_not_found() => match last.kind {
+                FileKind::Fifo => Ok(Attributes { link_count: 0, ..*last }),
+                _ if last.link_count == 0 => Ok(*last),
                 _ => Err(NamespaceError::StaleInode.into()),
             },
             _ => result,

@@ -99,6 +99,7 @@ impl Node {
             let mut edit = self.start_edit(file, replaced, Level::Write).await?;
             self.wait_for_running_updates().await;
             self.drop_range(get_range()).await;
+            self.record_extension(get_range().end);
             apply_write(&mut edit)?;
             return Ok(edit.finish().await?);
         }
@@ -123,7 +124,7 @@ impl Node {
             }
             let _write = self.start_activity(Activity::CachedWrite { pages: self.align_range(kernel_range.clone()) });
             let mut edit = self.start_edit(file, replaced, Level::Map).await?;
-            self.wait_for_zeroings_before(get_range().end).await;
+            self.delay_extension(get_range().end).await;
             let range = get_range();
             if range != kernel_range || self.get_state().pages.may_be_refilled(thread, &range) {
                 invalidate_range(range.clone(), false);
@@ -155,6 +156,7 @@ impl Node {
         self.wait_for_running_updates().await;
         self.drop_range(range.clone()).await;
         let old_size = file.get_size();
+        self.record_extension(range.end);
         edit.write_chunks(offset, run)?;
         (running.is_growth, running.is_misplaced) = (range.end > old_size, false);
         Ok(edit.finish().await?)
@@ -164,7 +166,7 @@ impl Node {
         let mut running = self.register_edit(thread, 0);
         file.set_thread(ThreadId(thread));
         let mut edit = self.start_edit(file, size..u64::MAX, Level::Write).await?;
-        self.wait_for_zeroings_before(size).await;
+        self.delay_extension(size).await;
         self.wait_for_size_raise().await;
         let old_size = file.get_size();
         // K9c: the kernel would zero the new last page under a running read. Dirty pages cannot be dropped now.

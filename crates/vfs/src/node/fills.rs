@@ -105,7 +105,7 @@ impl Node {
                     false => size.await?,
                 }
             } else if self.has_zeroing_before(end) && !std::mem::replace(&mut has_waited_for_zeroing, true) {
-                self.wait_for_zeroings_before(end).await;
+                self.delay_fill(end).await;
             } else if self.needs_size_raise() && !self.has_zeroing_before(u64::MAX) {
                 self.raise_kernel_size().await;
             } else if !delay.is_zero() {

@@ -6,6 +6,7 @@ use pandofs_client::Attributes;
 use pandofs_client::open_file::{File, PageCache};
 use tokio::sync::oneshot;
 
+use super::zeroed_bytes::ZEROING_TIMEOUT;
 use super::{Node, run_until};
 use crate::state::NodeState;
 use crate::state::pages::{ALL_PAGES, Activity};
@@ -169,7 +170,7 @@ impl Node {
         if self.zeroings.borrow().is_empty() {
             return Ok(());
         }
-        self.wait_for_all_zeroings().await;
+        self.wait_for_all_zeroings(ZEROING_TIMEOUT).await;
         self.wait_for_size(ATTRIBUTE_TIMEOUT, |_| self.has_current_cache()).await
     }
 

@@ -17,7 +17,11 @@ use crate::state::size::SizeEvent;
 use crate::{Error, HandleId};
 
 /// A zeroing that takes longer is probably waiting for a lock of the request that waits for it.
-const ZEROING_TIMEOUT: Duration = Duration::from_millis(50);
+pub const ZEROING_TIMEOUT: Duration = Duration::from_millis(50);
+/// Longer, so that a fill for which the zeroing waits gives up first. An edit can block the zeroing too.
+const EDIT_TIMEOUT: Duration = Duration::from_millis(250);
+/// A lock call blocks no zeroing, but a fill of remote data can.
+const LOCK_TIMEOUT: Duration = Duration::from_secs(5);
 /// A raise sets the size, and can then wait for the page of a fill. The size is read back at this interval.
 const RAISE_CHECK_INTERVAL: Duration = Duration::from_millis(1);
 
@@ -28,6 +32,8 @@ pub struct Zeroing {
     is_update: bool,
     /// The kernel has got data in `range`, because a request could not wait any longer.
     has_data: Cell<bool>,
+    /// The kernel's size can be beyond `range`, so that programs can store to the later pages.
+    is_overtaken: Cell<bool>,
     /// No page has its zeros any more. A cached write that has not arrived yet still can.
     has_ended: Cell<bool>,
 }
@@ -56,7 +62,13 @@ impl Node {
 
     fn track_zeroing(&self, size: u64, is_update: bool) {
         let range = size..size.next_multiple_of(self.mount.features.page_bytes);
-        let zeroing = Rc::new(Zeroing { range, is_update, has_data: Cell::new(false), has_ended: Cell::new(false) });
+        let zeroing = Rc::new(Zeroing {
+            range,
+            is_update,
+            is_overtaken: Cell::new(!is_update),
+            has_data: Cell::new(false),
+            has_ended: Cell::new(false),
+        });
         self.zeroings.borrow_mut().push(zeroing.clone());
         self.spawn_task(async move |node| {
             match is_update {
@@ -93,19 +105,40 @@ impl Node {
             && self.has_handle(HandleId::is_mappable)
     }
 
-    /// Gives up after [`ZEROING_TIMEOUT`]. Pass the bytes that the kernel gets afterwards to [`Self::record_cached_data`].
-    pub(super) async fn wait_for_zeroings_before(&self, end: u64) {
+    async fn wait_for_zeroings_before(&self, end: u64, timeout: Duration) {
         if self.has_zeroing_before(end) {
             let zeroings = self.wait_until(|_| !self.has_zeroing_before(end));
-            let _ = self.get_runtime().run_with_timeout(ZEROING_TIMEOUT, zeroings).await;
+            let _ = self.get_runtime().run_with_timeout(timeout, zeroings).await;
         }
     }
 
-    /// Lets the next store or cached write of the caller find no zeroing. Gives up after [`ZEROING_TIMEOUT`].
-    pub(super) async fn wait_for_all_zeroings(&self) {
+    /// It can give up, so pass the bytes that the kernel gets afterwards to [`Self::record_filled_data`].
+    pub(super) async fn delay_fill(&self, end: u64) {
+        self.wait_for_zeroings_before(end, ZEROING_TIMEOUT).await;
+    }
+
+    /// Precedes an edit that can raise the kernel's size to `end`. It can give up.
+    pub(super) async fn delay_extension(&self, end: u64) {
+        self.wait_for_zeroings_before(end, EDIT_TIMEOUT).await;
+        self.record_extension(end);
+    }
+
+    /// A reply can raise the kernel's size to `end`.
+    pub fn record_extension(&self, end: u64) {
+        for zeroing in self.zeroings.borrow().iter().filter(|zeroing| zeroing.range.end < end) {
+            zeroing.is_overtaken.set(true);
+        }
+    }
+
+    /// Lets the stores and cached writes under a new lock find no zeroing. It can give up, and those then report an error.
+    pub async fn delay_lock(&self) {
+        self.wait_for_all_zeroings(LOCK_TIMEOUT).await;
+    }
+
+    pub(super) async fn wait_for_all_zeroings(&self, timeout: Duration) {
         if !self.zeroings.borrow().is_empty() && self.has_handle(HandleId::is_mappable) {
             let zeroings = self.wait_until(|_| self.zeroings.borrow().is_empty());
-            let _ = self.get_runtime().run_with_timeout(ZEROING_TIMEOUT, zeroings).await;
+            let _ = self.get_runtime().run_with_timeout(timeout, zeroings).await;
         }
     }
 
@@ -119,7 +152,9 @@ impl Node {
     /// Like [`Self::record_cached_data`]. A zeroing drops the later pages with their stores, and no write-back would show that.
     pub(super) fn record_filled_data(&self, range: &Range<u64>) {
         self.record_cached_data(range);
-        let is_dropped = |zeroing: &Rc<Zeroing>| !zeroing.has_ended.get() && zeroing.range.end < range.end;
+        let is_dropped = |zeroing: &Rc<Zeroing>| {
+            zeroing.is_overtaken.get() && !zeroing.has_ended.get() && zeroing.range.end < range.end
+        };
         if !range.is_empty() && self.zeroings.borrow().iter().any(is_dropped) {
             self.report_uncertain_stores();
         }
@@ -208,7 +243,7 @@ impl Node {
     /// its own size to `end`.
     pub(super) async fn prepare_extension(&self, file_size: u64, end: u64) -> Result<(), Error> {
         if self.get_state().size.is_stale() && self.has_handle(HandleId::is_mappable) {
-            self.wait_for_zeroings_before(file_size).await;
+            self.wait_for_zeroings_before(file_size, EDIT_TIMEOUT).await;
             // An earlier raise can be for the size before the grant.
             self.wait_for_size_raise().await;
             self.raise_kernel_size().await;
@@ -216,6 +251,7 @@ impl Node {
                 return Err(Error::StaleSize);
             }
         }
+        self.record_extension(end);
         if end > file_size {
             self.apply_size_event(SizeEvent::ZeroingExpected { size: file_size });
         }

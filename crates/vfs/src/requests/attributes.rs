@@ -106,6 +106,7 @@ impl Vfs {
     pub fn finish_attribute_change(&self, thread: u32, node: NodeId, attributes: Attributes) -> Attributes {
         let Some(handle) = self.find_handle(node) else { return attributes };
         handle.node.apply_size_event(SizeEvent::SizeForced { thread });
+        handle.node.record_extension(handle.file.get_size());
         handle.node.apply_size_event(SizeEvent::ZeroingExpected { size: handle.file.get_size() });
         Attributes { size: handle.file.get_size(), ..attributes }
     }

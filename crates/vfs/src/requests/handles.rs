@@ -128,6 +128,7 @@ impl Vfs {
     pub async fn finish_lock(&self, handle: &Handle) {
         // The lock is held in any case, and the holder's next request gets the same error.
         let _ = handle.node.wait_for_current_cache().await;
+        handle.node.delay_lock().await;
     }
 
     pub async fn sync_file(&self, id: HandleId) -> Result<(), Error> {

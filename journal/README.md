@@ -57,6 +57,7 @@ describe the code as it was when they were written. [The manual](../README.md#do
 - [Open files in the client library](open-file-library.md)
 - [The open-file layer of a mount (`crates/vfs`)](open-file-layer.md)
 - [The leader's side of file delegations](delegation-leader.md)
+- [Passing a change to the kernels of other mounts](refreshes.md)
 - [The calls that a mount makes on itself](control-descriptors.md)
 - [Stores that are lost before Linux 6.2](lost-stores.md)
 - [Pages that the kernel zeroes](zeroed-pages.md)

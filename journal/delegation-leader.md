@@ -58,6 +58,5 @@ commit takes its own time as mtime and ctime. Otherwise it keeps the times that 
 ## Open points
 
 - The simulated runs of open files have one site, so they cover neither branches nor revivals.
-- The reply to a commit waits only for the refreshes of the files on its coordinator's shard.
 - Nothing limits the watches or the unserved recalls of a holder that keeps polling.
 - The truncation marks that formats 1 to 3 have left, under the site-local tag `18`, are neither read nor deleted.

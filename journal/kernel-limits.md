@@ -84,9 +84,3 @@ No mount that lets the kernel cache can fix the rest. Take a reply with a timeou
 `stopped_server` show that the kernel then serves a later call without a request, however old the reply is. The nodes cannot tell that mount from a dead one. So
 either a dead mount blocks writers for good, or the later call gets an old answer. With stopped clocks, the same holds for the mount's own cache.
 A host that is often paused can choose `--no-cache`.
-
-## `RWF_APPEND` from a process that the mount cannot trace
-
-Case: `untraceable_per_call_append_follows_unsaved_append`. The kernel does not pass the flag. In the probe, the request of such an append equals that of a
-`pwrite` at the kernel's size, which must not move. That size is right after another mount's commit, but not after its unsaved append. To correct it then, each
-buffered append would have to wait for all other mounts that have the file open, and two appends could still race.

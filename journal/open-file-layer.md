@@ -91,7 +91,6 @@ That form of K17 still lost 1 of about 31,000 records. [Zeroed pages](zeroed-pag
 
 ## Open points
 
-- No mount uses `is_delegated_elsewhere` any more. It can be removed from the protocol and the client.
 - Before Linux 6.6, a cached write that extends a file makes the kernel ignore all sizes. If it waits for the page of another thread's fill while another mount
   shortens the file, that `read` fails with `EIO` after 2 s, since its page would be padded with zeros. `random_calls` stalled like this once in about 300 s.
   Answering from a snapshot of the former version would avoid the error.

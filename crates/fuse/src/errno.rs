@@ -49,6 +49,7 @@ impl From<VfsError> for Failure {
             VfsError::UnknownHandle => Errno::EBADF,
             VfsError::OutdatedNode => Errno::ESTALE,
             VfsError::RefusedReadAhead => return Errno::EIO.into(),
+            VfsError::AmbiguousWrite => Errno::EINTR,
             VfsError::NoSuchOffset => Errno::ENXIO,
             VfsError::RetiredNode | VfsError::StaleSize | VfsError::ZeroedWrite | VfsError::UncertainStores => {
                 Errno::EIO

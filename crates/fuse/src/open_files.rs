@@ -104,14 +104,15 @@ impl Context {
             vfs.write_back(handle, offset, &data).await?;
             return Ok(data.len() as u32);
         }
-        let mut is_append = open_flags.0 & libc::O_APPEND != 0;
-        if vfs.is_append_ambiguous(handle, offset)
-            && let Some(call) = SystemCall::read(&self.mount, self.thread_id).await
-        {
-            is_append = call.get_append_flag().unwrap_or(is_append);
+        let (mut is_append, mut may_be_append) = (open_flags.0 & libc::O_APPEND != 0, false);
+        if vfs.is_append_ambiguous(handle, offset) {
+            match SystemCall::read(&self.mount, self.thread_id).await.filter(SystemCall::is_identified) {
+                Some(call) => is_append = call.get_append_flag().unwrap_or(is_append),
+                None => may_be_append = !is_append,
+            }
         }
         let is_synchronous = open_flags.0 & libc::O_DSYNC != 0;
-        let request = WriteRequest { offset, data: &data, is_direct, is_append, is_synchronous };
+        let request = WriteRequest { offset, data: &data, is_direct, is_append, may_be_append, is_synchronous };
         self.run_edit(async |caller| vfs.write_data(caller, handle, request).await).await?;
         Ok(data.len() as u32)
     }

@@ -145,6 +145,9 @@ impl NamespaceService {
             }
             (None, _) => Err(StoreError::InvalidRequest),
         };
+        if let Ok(Response::Reply(reply) | Response::Leased(Ok(reply), _)) = &response {
+            self.wait_for_merge_refreshes(shard, body.holder, reply).await;
+        }
         if let Ok(response) = &mut response {
             redirect_removed_member(&self.state, shard, &body.call, response);
             self.filter_response(shard, body.holder, response);

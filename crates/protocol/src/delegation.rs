@@ -104,7 +104,6 @@ pub struct FileGrant {
     pub session: Sequence,
     /// Set from [`AccessLevel::Write`] on.
     pub delegation: Option<Delegation>,
-    pub is_delegated_elsewhere: bool,
     /// The visible version of the inode in which the buffer continues. `None` if the file of an open handle is purged.
     pub visible: Option<OpenFile>,
     pub tip: BranchTip,
@@ -272,7 +271,8 @@ pub struct Recall {
     pub kind: RecallKind,
 }
 
-/// The client answers each but `Return` with [`FileReport::Served`], also if it does not know the buffer.
+/// The client answers each but `Return` with [`FileReport::Served`], also if it does not know the buffer. While it serves
+/// `DropPages` or `Refresh`, it polls in each [`POLL_TIME`](crate::timing::POLL_TIME), so that it does not count as stopped.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum RecallKind {
     /// Ends [`AccessLevel::Read`], because the content is about to change or another holder maps the file.

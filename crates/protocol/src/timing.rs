@@ -10,6 +10,8 @@ pub const FILE_POLL_TIME: Duration = Duration::from_secs(2);
 pub const WRITE_LEASE: Duration = Duration::from_secs(10);
 /// The same for a holder that can have mappings, or locks of its own granting.
 pub const MAP_LEASE: Duration = Duration::from_secs(15);
+/// A running watcher fences its handles if its kernel has not adopted a change after this time.
+pub const REFRESH_TIMEOUT: Duration = Duration::from_secs(8);
 /// A holder that has not renewed its lease for this long loses all its locks to the first request that conflicts.
 pub const LOCK_LEASE: Duration = Duration::from_secs(15);
 pub const LOCK_RENEWAL_INTERVAL: Duration = Duration::from_secs(3);
@@ -23,6 +25,8 @@ const _: () = {
     assert!(4 * FILE_POLL_TIME.as_millis() <= WRITE_LEASE.as_millis());
     assert!(4 * LOCK_RENEWAL_INTERVAL.as_millis() <= LOCK_LEASE.as_millis());
     assert!(4 * HANDLE_RENEWAL_INTERVAL.as_millis() <= HANDLE_LEASE_TIME.as_millis());
+    // A leader waits for a running watcher for the time of a lease.
+    assert!(REFRESH_TIMEOUT.as_millis() < WRITE_LEASE.as_millis());
     // A lock lasts equally long whether its client or the leader has granted it.
     assert!(LOCK_LEASE.as_millis() <= MAP_LEASE.as_millis());
     assert!(WRITE_LEASE.as_millis() <= MAP_LEASE.as_millis());
@@ -41,10 +45,8 @@ pub struct LeaderTimeouts {
     pub idle_eviction: Duration,
     /// A `stat` waits this long in one call for a holder to commit its mappings. It is then answered like a queued call.
     pub flush: Duration,
-    /// A change waits this long for a watcher.
+    /// A watcher that has a recall counts as stopped after this much silence. A change also waits this long before its proposal.
     pub watcher: Duration,
-    /// The least time between two refreshes of a watcher, if the file has too many for a change to wait for them.
-    pub refresh_interval: Duration,
     /// The watches of a holder end after this much silence.
     pub session: Duration,
     /// The delegations of a holder are deleted after this much silence, even if nobody waits for them.
@@ -59,7 +61,6 @@ impl Default for LeaderTimeouts {
             idle_eviction: Duration::from_millis(250),
             flush: Duration::from_secs(5),
             watcher: Duration::from_millis(250),
-            refresh_interval: Duration::from_secs(1),
             session: Duration::from_secs(60),
             abandoned_delegation: Duration::from_secs(3600),
         }
@@ -80,7 +81,6 @@ impl LeaderTimeouts {
             idle_eviction: scale(self.idle_eviction),
             flush: scale(self.flush),
             watcher: scale(self.watcher),
-            refresh_interval: scale(self.refresh_interval),
             session: scale(self.session),
             abandoned_delegation: scale(self.abandoned_delegation),
         }

@@ -4,6 +4,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 pub use pandofs_client::open_file::InodeLock;
+use pandofs_protocol::Ownership;
 use pandofs_runtime::LocalBoxFuture;
 
 /// The id of a *node*, which is a kernel inode. It has one size and one page cache.
@@ -47,6 +48,9 @@ pub trait Kernel {
 
     /// The kernel's size of the node. It sends no request, and waits for no lock.
     fn read_cached_size(&self, node: NodeId) -> ControlCall<u64>;
+
+    /// The same for the owner, group and mode.
+    fn read_cached_ownership(&self, node: NodeId) -> ControlCall<Ownership>;
 
     /// Raises the kernel's size to at least `size`, which is positive. Unlike an attribute reply, this zeroes no page, and has effect
     /// during an edit too. Afterwards it can wait for the lock of the last page.

@@ -16,7 +16,7 @@
 //! | K7 | If pages can differ from the result of a cached write, it invalidates them, and until then ignores their stale bytes in write-backs. |
 //! | K8 | It serves `copy_file_range` from one version. |
 //! | K9 | It keeps readers from seeing the padding of a last page as data: see `state::size`, `state::readers` and `state::padding`. |
-//! | K11 | It applies K5 as soon as another mount has changed an open file, because some calls use the kernel's size and owner without a request. |
+//! | K11 | It applies K5 as soon as another mount has changed an open file, because some calls use the kernel's size and owner without a request. It sends the owner until it reads it back too. |
 //! | K15 | It runs only one call at a time that unmaps or cleans the pages of a mappable node, and sends no attributes meanwhile. Before Linux 6.2, a page that is cleaned while it is being unmapped can lose stores. |
 //! | K16 | Before another mount's commit, it lets the running `read` calls finish for up to 100 ms, and holds back new ones. |
 //! | K17 | If a node can be mapped, it raises the kernel's size by a call that zeroes no page, before fills and `fallocate`. While the kernel can still zero a page from an earlier size, data beyond that size waits, or else write-backs ignore its zeros and make `fsync` fail: see `node::zeroed_bytes`. |

@@ -119,10 +119,6 @@ impl Buffer {
         self.acquisitions[index].borrow_mut().get_or_insert_with(create_task).clone()
     }
 
-    pub fn is_acquiring(&self) -> bool {
-        self.acquisitions.iter().any(|task| task.borrow().is_some())
-    }
-
     /// Asks the leader whether the buffer still has its delegation, which clears the idle mark. Without one, it acquires one.
     pub fn start_confirmation(self: &Rc<Self>) -> SharedTask {
         self.start_acquisition(

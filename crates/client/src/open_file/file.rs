@@ -18,7 +18,6 @@ pub struct File {
     pub(super) id: HandleId,
     pub(super) access: AccessMask,
     pub(super) editing_user: RefCell<Credentials>,
-    pub(super) is_delegated_elsewhere: bool,
     pub(super) is_released: Cell<bool>,
     /// Set if a call that [may precede a read](Self::prepare_cached_read) has held the inode lock.
     pub(super) has_blocked_page_drop: Cell<bool>,
@@ -39,7 +38,6 @@ impl File {
             id,
             access,
             editing_user: RefCell::new(client.credentials.clone()),
-            is_delegated_elsewhere: false,
             is_released: Cell::new(false),
             has_blocked_page_drop: Cell::new(false),
             keeps_version: Cell::new(false),
@@ -93,11 +91,6 @@ impl File {
     /// this client from a version with which another site has replaced them.
     pub fn set_append_only(&self) {
         self.record_event(HandleEvent::DeclaredAppendOnly);
-    }
-
-    /// Whether the open has found the delegation at another client.
-    pub fn is_delegated_elsewhere(&self) -> bool {
-        self.is_delegated_elsewhere
     }
 
     pub fn share_handle(&self) -> SharedFile {

@@ -104,9 +104,8 @@ impl Opening {
         let (client, inode) = (self.client.clone(), file.attributes.inode);
         client.locate_buffers(&file.attributes).await?;
         let copy_of = if file.content.is_copy { Box::pin(client.find_copy_owner(inode)).await? } else { None };
-        let is_delegated_elsewhere = self.grant.as_ref().is_some_and(|(grant, _)| grant.is_delegated_elsewhere);
         let mut refreshed_ids = Vec::new();
-        let mut handle = loop {
+        let handle = loop {
             let is_current = !client.shared.version_changes.has_changed_since(inode, self.change_count);
             let mut buffers = client.shared.open_files.list_buffers(inode).into_iter();
             if let Some(buffer) = buffers.find(|buffer| !refreshed_ids.contains(&buffer.id)) {
@@ -123,7 +122,6 @@ impl Opening {
                 file = client.fetch_file(inode, access, true).await?;
             }
         };
-        handle.is_delegated_elsewhere = is_delegated_elsewhere;
         Ok(handle)
     }
 
@@ -262,7 +260,6 @@ impl Client {
                 sequence: Sequence::default(),
                 session: Sequence::default(),
                 delegation: Some(Delegation { epoch: Epoch(file.content.version.time), may_grant_locks: may_map }),
-                is_delegated_elsewhere: false,
                 visible: None,
                 tip: BranchTip::Visible,
             };

@@ -7,7 +7,7 @@ use std::time::Duration;
 use futures_util::FutureExt;
 use futures_util::future::{join, join_all};
 use pandofs_protocol::timing::WRITE_LEASE;
-use pandofs_protocol::{AccessLevel, Disposition, Epoch, FileReport, Recall, RecallKind, Sequence};
+use pandofs_protocol::{AccessLevel, Disposition, Epoch, Recall, RecallKind, Sequence};
 use pandofs_runtime::LocalBoxFuture;
 
 use super::buffer::{Activity, Buffer};
@@ -21,19 +21,13 @@ impl Client {
         let (client, session) = (self.clone(), session.clone());
         self.get_runtime().spawn(async move {
             let (table, id) = (&client.shared.open_files, recall.buffer);
-            let report_served = || session.send_report(&client, FileReport::Served(recall.sequence));
+            let report_served = || session.report_served(&client, recall.sequence);
+            if matches!(recall.kind, RecallKind::DropPages | RecallKind::Refresh) {
+                session.start_heartbeats(&client, recall.sequence);
+            }
             // The grant can be waiting for the change that waits for this recall.
             let is_opening = table.opening_ids.borrow().contains_key(&id);
-            let is_answered_early = match recall.kind {
-                RecallKind::DropPages => is_opening,
-                RecallKind::Refresh => {
-                    is_opening
-                        || table
-                            .get_buffer(id)
-                            .is_some_and(|buffer| buffer.is_acquiring() && !buffer.lock_state().handles.has_reader())
-                }
-                _ => false,
-            };
+            let is_answered_early = is_opening && matches!(recall.kind, RecallKind::DropPages | RecallKind::Refresh);
             if is_answered_early {
                 table.opening_ids.borrow_mut().entry(id).and_modify(|sequence| *sequence = recall.sequence);
                 report_served();

@@ -4,7 +4,8 @@ use std::cell::{Cell, RefCell};
 use std::collections::BTreeSet;
 use std::rc::Rc;
 
-use pandofs_protocol::timing::FILE_POLL_TIME;
+use futures_util::future::join;
+use pandofs_protocol::timing::{FILE_POLL_TIME, POLL_TIME};
 use pandofs_protocol::{BufferId, Call, FilePoll, FileRecalls, FileReport, Reply, Request, Response, Sequence};
 use pandofs_transport::{Service, ShardId};
 
@@ -25,6 +26,9 @@ pub(super) struct Session {
     /// The buffers for which the next poll has a [`FileReport::Watch`].
     unreported_ids: RefCell<BTreeSet<BufferId>>,
     reports: RefCell<Vec<FileReport>>,
+    /// The recalls that still need a [`FileReport::Served`].
+    unserved_recalls: RefCell<BTreeSet<Sequence>>,
+    is_sending_heartbeats: Cell<bool>,
     is_polling: Cell<bool>,
     is_report_scheduled: Cell<bool>,
     is_watch_scheduled: Cell<bool>,
@@ -39,6 +43,8 @@ impl Client {
             watched_ids: RefCell::default(),
             unreported_ids: RefCell::default(),
             reports: RefCell::default(),
+            unserved_recalls: RefCell::default(),
+            is_sending_heartbeats: Cell::new(false),
             is_polling: Cell::new(false),
             is_report_scheduled: Cell::new(false),
             is_watch_scheduled: Cell::new(false),
@@ -103,6 +109,27 @@ impl Session {
         if self.reports.borrow().len() == MAX_REPORT_COUNT {
             self.schedule_reports(client);
         }
+    }
+
+    /// Shows the leader that this client is running, until [`Self::report_served`] is called for each such recall.
+    pub fn start_heartbeats(self: &Rc<Self>, client: &Client, recall: Sequence) {
+        self.unserved_recalls.borrow_mut().insert(recall);
+        if !self.is_sending_heartbeats.replace(true) {
+            client.get_runtime().spawn(self.clone().send_heartbeats(client.clone()));
+        }
+    }
+
+    async fn send_heartbeats(self: Rc<Self>, client: Client) {
+        client.get_runtime().sleep(POLL_TIME).await;
+        while !self.unserved_recalls.borrow().is_empty() {
+            join(self.send_poll(&client, None), client.get_runtime().sleep(POLL_TIME)).await;
+        }
+        self.is_sending_heartbeats.set(false);
+    }
+
+    pub fn report_served(self: &Rc<Self>, client: &Client, recall: Sequence) {
+        self.unserved_recalls.borrow_mut().remove(&recall);
+        self.send_report(client, FileReport::Served(recall));
     }
 
     pub fn send_report(self: &Rc<Self>, client: &Client, report: FileReport) {

@@ -177,6 +177,14 @@ impl Kernel for SelfCalls {
         Box::pin(self.kernel_cache.start_size_raise(node, size))
     }
 
+    fn read_cached_ownership(&self, node: NodeId) -> ControlCall<pandofs_protocol::Ownership> {
+        self.start_call(node, Access::Attributes, |file| {
+            let status = system_calls::read_status(file, libc::AT_STATX_DONT_SYNC)?;
+            let mode = (status.stx_mode & pandofs_protocol::mode_bits::ALL).into();
+            Ok(pandofs_protocol::Ownership { uid: status.stx_uid, gid: status.stx_gid, mode })
+        })
+    }
+
     fn refresh_attributes(&self, node: NodeId) -> ControlCall<()> {
         self.start_call(node, Access::Attributes, |file| {
             system_calls::read_size(file, libc::AT_STATX_FORCE_SYNC).map(drop)

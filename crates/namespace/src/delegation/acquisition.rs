@@ -182,7 +182,6 @@ fn create_grant(
         sequence,
         session: machine.get_session(holder),
         delegation: row.map(|row| Delegation { epoch: row.epoch, may_grant_locks: row.may_grant_locks }),
-        is_delegated_elsewhere: machine.get_row(inode).is_some_and(|row| row.holder != holder),
         visible,
         tip,
     }

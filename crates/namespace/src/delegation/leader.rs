@@ -108,8 +108,12 @@ impl FileLeader {
         list_recalls: impl FnOnce(&Machine, Inode, Option<HolderId>) -> Vec<(HolderId, Sequence)>,
     ) -> Result<(), StoreError> {
         let recalls = list_recalls(&self.get_machine(), inode, author);
+        self.wait_for_machine(|machine, now| machine.find_watcher_wait(&recalls, now)).await
+    }
+
+    async fn wait_for_machine(&self, find_wait: impl Fn(&Machine, Duration) -> Option<Wait>) -> Result<(), StoreError> {
         loop {
-            let Some(wait) = self.get_machine().find_watcher_wait(&recalls, self.get_time()) else { return Ok(()) };
+            let Some(wait) = find_wait(&self.get_machine(), self.get_time()) else { return Ok(()) };
             self.wait_for_signal(wait, wait.deadline).await?;
         }
     }
@@ -155,7 +159,8 @@ impl FileLeaders {
         }
     }
 
-    /// Sends the recalls of `change`. The result completes once the watchers have dropped their pages.
+    /// Sends the recalls of `change`. The result waits briefly for the watchers to drop their pages. The replies that show
+    /// the change wait for the slow ones.
     pub fn announce_change(&self, shard: ShardId, change: PendingChange) -> Option<LocalBoxFuture<'static, ()>> {
         let leader = self.get_leader(shard).ok().filter(|leader| leader.get_machine().has_watches())?;
         let (author, mut inodes) = (change.author.map(HolderId), Vec::new());
@@ -170,7 +175,8 @@ impl FileLeaders {
         Some(Box::pin(async move {
             for inode in inodes {
                 // The proposal of a deposed leader fails anyway.
-                let _ = leader.wait_for_watchers(inode, author, Machine::list_page_recalls).await;
+                let recalls = leader.get_machine().list_page_recalls(inode, author);
+                let _ = leader.wait_for_machine(|machine, now| machine.find_proposal_wait(&recalls, now)).await;
             }
         }))
     }

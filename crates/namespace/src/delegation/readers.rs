@@ -1,7 +1,9 @@
 //! What delegations and watches add to the calls that do not name them.
 
 use pandofs_protocol::cache::LeasedValue;
-use pandofs_protocol::{Call, CommitResult, HolderId, Inode, Reply, Request, Response, Sequence};
+use pandofs_protocol::{
+    AccessLevel, Acquisition, Call, CommitResult, HolderId, Inode, Reply, Request, Response, Sequence,
+};
 use pandofs_store::StoreError;
 use pandofs_transport::ShardId;
 
@@ -77,26 +79,53 @@ impl NamespaceService {
         }
     }
 
-    /// Removes from `response` what would let `holder` use a file that another has mapped, and records the content in it.
+    /// Removes from `response` what would let `holder` use a file that another has mapped or must refresh after a merge,
+    /// and records the content in it.
     pub fn filter_response(&self, shard: ShardId, holder: Option<HolderId>, response: &mut Response) {
         let Ok(leader) = self.state.file_leaders.get_leader(shard) else { return };
-        let is_mapped = |inode| leader.get_machine().is_mapped_by_other(inode, holder);
+        let is_withheld = |inode| {
+            let machine = leader.get_machine();
+            let recalls = machine.list_merge_refreshes(inode, holder);
+            machine.is_mapped_by_other(inode, holder)
+                || !recalls.is_empty() && machine.find_watcher_wait(&recalls, leader.get_time()).is_some()
+        };
         let record_content = |inode| drop(leader.handle_event(Event::ContentSent(inode, holder)));
         if let Response::Reply(reply) | Response::Leased(Ok(reply), _) = response {
             match reply {
-                Reply::Entry(entry) => entry.attributes = entry.attributes.filter(|each| !is_mapped(each.inode)),
+                Reply::Entry(entry) => entry.attributes = entry.attributes.filter(|each| !is_withheld(each.inode)),
                 Reply::File(file) => record_content(file.attributes.inode),
                 _ => {}
             }
         }
         if let Response::Leased(_, values) = response {
-            values
-                .retain(|value| !matches!(value, LeasedValue::Inode { attributes, .. } if is_mapped(attributes.inode)));
+            values.retain(
+                |value| !matches!(value, LeasedValue::Inode { attributes, .. } if is_withheld(attributes.inode)),
+            );
             for value in values {
                 if let LeasedValue::Inode { attributes, content: Some(_) } = value {
                     record_content(attributes.inode);
                 }
             }
+        }
+    }
+
+    /// Returns once the other watchers of the file in `reply` have told their kernels of its merges. Call it after the read.
+    pub async fn wait_for_merge_refreshes(&self, shard: ShardId, reader: Option<HolderId>, reply: &Reply) {
+        let (inode, level) = match reply {
+            Reply::Attributes(attributes) if attributes.version.is_some() => (attributes.inode, None),
+            Reply::File(file) => (file.attributes.inode, None),
+            Reply::Acquisition(Acquisition::Granted(grant)) if let Some(file) = &grant.visible => {
+                (file.attributes.inode, Some(grant.level))
+            }
+            _ => return,
+        };
+        let Ok(leader) = self.state.file_leaders.get_leader(shard) else { return };
+        // The refreshes themselves must not wait for each other.
+        let is_refresh = level == Some(AccessLevel::Committed)
+            && reader.is_some_and(|reader| leader.get_machine().is_refreshing(inode, reader));
+        if !is_refresh && !leader.get_machine().list_merge_refreshes(inode, reader).is_empty() {
+            // The watchers of a deposed leader compare versions with the next.
+            let _ = Box::pin(leader.wait_for_watchers(inode, reader, Machine::list_merge_refreshes)).await;
         }
     }
 

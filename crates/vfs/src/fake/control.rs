@@ -71,10 +71,17 @@ impl Kernel for FakeKernel {
         })
     }
 
+    fn read_cached_ownership(&self, node: NodeId) -> ControlCall<pandofs_protocol::Ownership> {
+        self.start_call(node, async |_, inode| Ok(inode.ownership.get()))
+    }
+
     fn refresh_attributes(&self, node: NodeId) -> ControlCall<()> {
         self.start_call(node, async move |mount, inode| {
             let version = inode.attribute_version.get();
             if let Some(attributes) = mount.send_request(async { mount.vfs.get_control_attributes(node) }).await {
+                if version == inode.attribute_version.get() && !inode.is_size_unstable.get() {
+                    inode.ownership.set(attributes.get_ownership());
+                }
                 inode.apply_attributes(&mount, version, attributes.size, Duration::ZERO).await;
             }
             Ok(())

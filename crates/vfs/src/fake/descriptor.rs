@@ -191,7 +191,14 @@ impl Descriptor {
             }
         }
         let data = data.as_slice();
-        let request = WriteRequest { offset, data, is_direct, is_append: self.is_append, is_synchronous: false };
+        let request = WriteRequest {
+            offset,
+            data,
+            is_direct,
+            is_append: self.is_append,
+            may_be_append: false,
+            is_synchronous: false,
+        };
         self.mount
             .send_edit(self.thread, async |caller| self.mount.vfs.write_data(caller, self.id, request).await)
             .await?;

@@ -30,6 +30,8 @@ pub struct KernelInode {
     pub id: NodeId,
     pub lock: Arc<Mutex<()>>,
     pub size: Cell<u64>,
+    /// Only the replies to a control descriptor set it.
+    pub ownership: Cell<pandofs_protocol::Ownership>,
     /// Set during a truncation, and a cached write that extends the file. Attribute replies are then ignored.
     pub is_size_unstable: Cell<bool>,
     pub attribute_version: Cell<u64>,

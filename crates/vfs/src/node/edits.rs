@@ -24,6 +24,8 @@ pub struct WriteRequest<'a> {
     /// Whether the write has bypassed the page cache.
     pub is_direct: bool,
     pub is_append: bool,
+    /// Whether the call can have `RWF_APPEND`, because the mount cannot read its arguments.
+    pub may_be_append: bool,
     /// `O_DSYNC` or `O_SYNC`.
     pub is_synchronous: bool,
 }
@@ -82,6 +84,12 @@ impl Node {
     }
 
     pub async fn write_data(&self, file: &File, thread: u32, request: WriteRequest<'_>) -> Result<(), Error> {
+        let result = self.apply_write_request(file, thread, request).await;
+        self.record_write_end(result.ok().map(|()| request.offset.saturating_add(request.data.len() as u64)));
+        result
+    }
+
+    async fn apply_write_request(&self, file: &File, thread: u32, request: WriteRequest<'_>) -> Result<(), Error> {
         let (mut running, length) = (self.register_edit(thread, request.data.len() as u64), request.data.len() as u64);
         file.set_thread(ThreadId(thread));
         let replaced = if request.is_append { APPEND } else { request.offset..request.offset.saturating_add(length) };
@@ -97,6 +105,7 @@ impl Node {
         };
         if request.is_direct {
             let mut edit = self.start_edit(file, replaced, Level::Write).await?;
+            self.check_write_offset(file, &request).await?;
             self.wait_for_running_updates().await;
             self.drop_range(get_range()).await;
             self.record_extension(get_range().end);
@@ -124,6 +133,7 @@ impl Node {
             }
             let _write = self.start_activity(Activity::CachedWrite { pages: self.align_range(kernel_range.clone()) });
             let mut edit = self.start_edit(file, replaced, Level::Map).await?;
+            self.check_write_offset(file, &request).await?;
             self.delay_extension(get_range().end).await;
             let range = get_range();
             if range != kernel_range || self.get_state().pages.may_be_refilled(thread, &range) {

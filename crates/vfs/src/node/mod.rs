@@ -3,14 +3,17 @@
 pub mod edits;
 mod fills;
 mod invalidation;
+mod outdated_sizes;
 mod padding;
 mod page_cache;
+mod refreshes;
 mod running_reads;
 mod size_updates;
 mod write_backs;
 mod zeroed_bytes;
 
 use std::cell::{Cell, Ref, RefCell};
+use std::collections::BTreeSet;
 use std::pin::pin;
 use std::rc::{Rc, Weak};
 use std::sync::Arc;
@@ -78,6 +81,8 @@ pub struct Node {
     raised_size: Cell<Option<u64>>,
     /// The generation of the size at the start of that raise.
     raised_generation: Cell<Option<u64>>,
+    /// The former sizes from which the kernel can have computed the offset of a write that has not arrived.
+    outdated_sizes: RefCell<BTreeSet<u64>>,
     failed_fill: Cell<Option<fills::FailedFill>>,
 }
 
@@ -108,9 +113,11 @@ impl Node {
             state.pages.handle_event(if is_current { PageEvent::Populated } else { PageEvent::FoundOutdated });
             state.padding.handle_event(ReaderEvent::PagePadded);
         }
+        let mut outdated_sizes = BTreeSet::new();
         if let Some(sent) = table.find_sent_size(id).filter(|sent| sent.is_unconfirmed || sent.size != file.get_size())
         {
             state.size.handle_event(SizeEvent::Invalidated { is_shorter: file.get_size() < sent.size });
+            outdated_sizes.insert(sent.size);
         }
         let node = Rc::new_cyclic(|this| Self {
             id,
@@ -127,6 +134,7 @@ impl Node {
             is_raising_size: Cell::new(false),
             raised_size: Cell::new(None),
             raised_generation: Cell::new(None),
+            outdated_sizes: RefCell::new(outdated_sizes),
             failed_fill: Cell::new(None),
         });
         mount.open_nodes.borrow_mut().insert(id, Rc::downgrade(&node));

@@ -87,6 +87,7 @@ impl PageCache for Node {
         self.expire_attributes();
         self.track_unfinished_call(new_size);
         if old_size != new_size {
+            self.record_outdated_size(old_size);
             self.apply_size_event(SizeEvent::Invalidated { is_shorter: new_size < old_size });
             if self.has_handle(HandleId::is_readable) {
                 self.start_size_updates();

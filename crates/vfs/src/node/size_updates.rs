@@ -14,13 +14,11 @@ use crate::state::size::SizeEvent;
 use crate::{Error, HandleId, InodeLock, NoControlDescriptor};
 
 /// The inode lock can belong to a call that waits for the size update, such as `lseek(SEEK_END)`.
-const SIZE_LOCK_TIMEOUT: Duration = Duration::from_millis(50);
+pub(super) const SIZE_LOCK_TIMEOUT: Duration = Duration::from_millis(50);
 /// An update that has set the size can then wait for the page of a fill, which waits until the size has been read back.
-const FIRST_CHECK_INTERVAL: Duration = Duration::from_micros(500);
-const MAX_CHECK_INTERVAL: Duration = Duration::from_millis(20);
+pub(super) const FIRST_CHECK_INTERVAL: Duration = Duration::from_micros(500);
+pub(super) const MAX_CHECK_INTERVAL: Duration = Duration::from_millis(20);
 const ATTRIBUTE_TIMEOUT: Duration = Duration::from_secs(12);
-/// The leader does not wait longer for a mount to adopt a change.
-const REFRESH_TIMEOUT: Duration = Duration::from_millis(250);
 
 impl Node {
     /// Has no effect unless the size is stale.
@@ -103,7 +101,7 @@ impl Node {
     }
 
     /// Sends the attributes to the kernel, unless that can raise the size before an earlier update has zeroed the last page.
-    async fn start_size_update(&self) -> Result<Option<oneshot::Receiver<()>>, NoControlDescriptor> {
+    pub(super) async fn start_size_update(&self) -> Result<Option<oneshot::Receiver<()>>, NoControlDescriptor> {
         match self.has_handle(HandleId::is_mappable) {
             true => self.raise_kernel_size().await,
             false => self.raised_size.set(None),
@@ -200,20 +198,5 @@ impl Node {
                 return Ok(Attributes { size: attributes.size.min(kernel_size), ..attributes });
             }
         }
-    }
-
-    /// Sends the size, owner and mode. A waiting edit ends the wait, because its grant can be waiting for this call.
-    pub(super) async fn refresh_kernel(&self) {
-        let refresh = async {
-            if !self.get_state().size.is_stale() {
-                self.wait_until(|state| !state.size.has_running_update()).await;
-                if let Ok(Some(update)) = self.start_size_update().await {
-                    let _ = update.await;
-                }
-            }
-            let _ = self.wait_for_current_cache().await;
-        };
-        let edit = self.wait_until(|state| state.pages.has_activity(Activity::EditWait));
-        run_until(refresh, self.get_runtime().run_with_timeout(REFRESH_TIMEOUT, edit)).await;
     }
 }

@@ -89,7 +89,14 @@ impl Vfs {
                 let data = snapshot.read_padded(&range).await.map_err(pandofs_client::Error::from)?;
                 drop(wait);
                 let (offset, data) = (get_target_offset(range.start), data.as_slice());
-                let request = WriteRequest { offset, data, is_direct: true, is_append: false, is_synchronous: false };
+                let request = WriteRequest {
+                    offset,
+                    data,
+                    is_direct: true,
+                    is_append: false,
+                    may_be_append: false,
+                    is_synchronous: false,
+                };
                 target.node.write_data(&target.file, caller.thread, request).await?;
                 *position = range.end;
             }

@@ -64,6 +64,11 @@ impl HandleId {
         self.0 & WRITABLE != 0
     }
 
+    /// Whether the handle was opened with `O_APPEND`.
+    pub fn is_append(self) -> bool {
+        self.0 & APPEND != 0
+    }
+
     /// Whether the handle can be mapped shared and writable.
     pub fn is_mappable(self) -> bool {
         self.0 & MAPPABLE != 0

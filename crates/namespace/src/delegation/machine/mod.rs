@@ -185,12 +185,8 @@ impl Machine {
             Event::Watch(request) => self.watches.insert_watch(request, &mut self.sessions, context),
             Event::WatchDuringChange(request) => {
                 self.watches.insert_watch(request, &mut self.sessions, context);
-                self.watches.refresh_watchers(
-                    request.inode,
-                    |holder| holder != request.holder,
-                    &mut self.sessions,
-                    context,
-                );
+                // The change can be a merge.
+                self.refresh_watcher(request.inode, request.holder, true, context);
             }
             Event::LateWatch { request, is_outdated } => {
                 self.watches.insert_watch(request, &mut self.sessions, context);
@@ -201,6 +197,9 @@ impl Machine {
             Event::Unwatch { holder, buffer, ticket } => self.watches.remove_watch(holder, buffer, ticket),
             Event::Cancel { inode, holder, ticket } => {
                 self.sessions.cancel_ticket(holder, ticket, context.now);
+                if self.files.get(&inode).is_some_and(|file| file.has_waiting_writer(holder)) {
+                    self.refresh_watcher(inode, holder, false, context);
+                }
                 self.update_file(inode, |file, _| file.cancel_waiter(holder, ticket, context));
                 context.signals.extend([Signal::Waiter(holder, ticket), Signal::Locks(inode)]);
             }
@@ -232,10 +231,15 @@ impl Machine {
                     if changes_content {
                         self.watches.recall_pages(inode, author, &mut self.sessions, context);
                     }
-                    let file = self.files.get(&inode);
+                    let committer = author.filter(|_| changes_content);
+                    if let Some(committer) = committer {
+                        self.watches.waive_refreshes(inode, committer, &mut self.sessions, context);
+                    }
+                    let file = self.files.get(&inode).filter(|_| committer.is_some());
                     let is_exempt =
                         |holder| Some(holder) == author || file.is_some_and(|file| file.has_waiting_writer(holder));
-                    self.watches.refresh_watchers(inode, is_exempt, &mut self.sessions, context);
+                    let is_merge = changes_content && author.is_none();
+                    self.watches.refresh_watchers(inode, is_merge, is_exempt, &mut self.sessions, context);
                     if let Some(file) = self.files.get_mut(&inode).filter(|_| changes_content) {
                         file.record_commit(author);
                     }
@@ -253,6 +257,10 @@ impl Machine {
             Event::Sweep => return Decision::ChangeRows(self.sweep_state(context)),
         }
         Decision::Proceed
+    }
+
+    fn refresh_watcher(&mut self, inode: Inode, holder: HolderId, is_merge: bool, context: &mut Context) {
+        self.watches.refresh_watchers(inode, is_merge, |other| other != holder, &mut self.sessions, context);
     }
 
     fn update_file<T>(&mut self, inode: Inode, update: impl FnOnce(&mut FileState, &mut Sessions) -> T) -> T {
@@ -323,13 +331,33 @@ impl Machine {
         self.watches.list_page_recalls(inode).filter(|&(holder, _)| Some(holder) != author).collect()
     }
 
-    /// The same for refreshes.
+    /// The recalls for which the reply to that change waits.
     pub fn list_refreshes(&self, inode: Inode, author: Option<HolderId>) -> Vec<(HolderId, Sequence)> {
-        self.watches.list_awaited_refreshes(inode).filter(|&(holder, _)| Some(holder) != author).collect()
+        self.watches.list_refreshes(inode, false).filter(|&(holder, _)| Some(holder) != author).collect()
     }
 
-    /// Returns `None` once each of `recalls` is served or has timed out.
+    /// The recalls for which a reply waits that shows `inode` to `reader`. A merge has no reply that could wait instead.
+    pub fn list_merge_refreshes(&self, inode: Inode, reader: Option<HolderId>) -> Vec<(HolderId, Sequence)> {
+        self.watches.list_refreshes(inode, true).filter(|&(holder, _)| Some(holder) != reader).collect()
+    }
+
+    /// Whether `holder` has not served a refresh of `inode`.
+    pub fn is_refreshing(&self, inode: Inode, holder: HolderId) -> bool {
+        let mut recalls = self.watches.list_refreshes(inode, false);
+        recalls.any(|(other, sequence)| other == holder && self.sessions.is_pending(holder, sequence))
+    }
+
+    /// Returns `None` once each of `recalls` is served, or its watcher has stopped.
     pub fn find_watcher_wait(&self, recalls: &[(HolderId, Sequence)], now: Duration) -> Option<Wait> {
+        recalls.iter().find_map(|&(holder, sequence)| {
+            let deadline = self.sessions.get_service_deadline(holder, sequence, self.timeouts.watcher)?;
+            (now < deadline).then_some(Wait { signal: Signal::Served(holder), deadline })
+        })
+    }
+
+    /// Like [`Self::find_watcher_wait`], but a running watcher gets no more time than a stopped one. It is for transactions,
+    /// which hold locks.
+    pub fn find_proposal_wait(&self, recalls: &[(HolderId, Sequence)], now: Duration) -> Option<Wait> {
         recalls.iter().find_map(|&(holder, sequence)| {
             let deadline = self.sessions.get_wait_start(holder, sequence)? + self.timeouts.watcher;
             (now < deadline).then_some(Wait { signal: Signal::Served(holder), deadline })

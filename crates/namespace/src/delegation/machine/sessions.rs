@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Bound;
 use std::time::Duration;
 
-use pandofs_protocol::timing::FILE_POLL_TIME;
+use pandofs_protocol::timing::{FILE_POLL_TIME, WRITE_LEASE};
 use pandofs_protocol::{BufferId, HolderId, Inode, Recall, RecallKind, Sequence};
 
 use super::{Context, Decision, Signal, Wait};
@@ -29,8 +29,6 @@ struct Session {
     /// A poll has acknowledged the recalls up to this one.
     received: Sequence,
     recalls: BTreeMap<Sequence, PendingRecall>,
-    /// Each with the time at which it becomes a recall.
-    delayed_refreshes: BTreeMap<(BufferId, Inode), Duration>,
     /// Newest first.
     cancelled_tickets: VecDeque<u64>,
 }
@@ -108,20 +106,6 @@ impl Sessions {
         sequence
     }
 
-    /// Returns the time of the refresh, which is earlier than `due_at` if the buffer has one scheduled.
-    pub fn schedule_refresh(
-        &mut self,
-        (holder, buffer): (HolderId, BufferId),
-        inode: Inode,
-        due_at: Duration,
-        context: &mut Context,
-    ) -> Duration {
-        *self.get_or_open(holder, context.now).delayed_refreshes.entry((buffer, inode)).or_insert_with(|| {
-            context.signals.push(Signal::Poll(holder));
-            due_at
-        })
-    }
-
     pub fn remove_recall(&mut self, holder: HolderId, sequence: Sequence, context: &mut Context) -> Option<Recall> {
         let pending = self.sessions.get_mut(&holder)?.recalls.remove(&sequence)?;
         context.signals.push(Signal::Served(holder));
@@ -145,13 +129,24 @@ impl Sessions {
         Some(created_at.min(session.unanswered_since.unwrap_or(created_at)).min(session.heard_at + FILE_POLL_TIME))
     }
 
+    /// Until when the holder of an unserved recall counts as running, unless it is heard again. After a whole lease, it has
+    /// fenced its handles.
+    pub fn get_service_deadline(
+        &self,
+        holder: HolderId,
+        sequence: Sequence,
+        max_silence: Duration,
+    ) -> Option<Duration> {
+        let (session, wait_start) = (self.sessions.get(&holder)?, self.get_wait_start(holder, sequence)?);
+        Some((wait_start.max(session.heard_at) + max_silence).min(session.recalls[&sequence].created_at + WRITE_LEASE))
+    }
+
+    pub fn is_pending(&self, holder: HolderId, sequence: Sequence) -> bool {
+        self.sessions.get(&holder).is_some_and(|session| session.recalls.contains_key(&sequence))
+    }
+
     pub fn take_recalls(&mut self, holder: HolderId, received: Sequence, context: &mut Context) -> Decision {
-        let now = context.now;
-        let due = self.get_or_open(holder, now).delayed_refreshes.extract_if(.., |_, due_at| *due_at <= now);
-        for ((buffer, inode), _) in Vec::from_iter(due) {
-            self.send_recall((holder, buffer), inode, RecallKind::Refresh, context);
-        }
-        let session = self.get_or_open(holder, now);
+        let session = self.get_or_open(holder, context.now);
         session.received = session.received.max(received);
         let later = session.recalls.range_mut((Bound::Excluded(received), Bound::Unbounded));
         let recalls = Vec::from_iter(later.take(MAX_RECALLS_PER_POLL).map(|(_, pending)| {
@@ -161,8 +156,7 @@ impl Sessions {
         if !recalls.is_empty() {
             return Decision::Deliver(recalls);
         }
-        let deadline = session.delayed_refreshes.values().copied().min().unwrap_or(Duration::MAX);
-        Decision::Wait(Wait { signal: Signal::Poll(holder), deadline })
+        Decision::Wait(Wait { signal: Signal::Poll(holder), deadline: Duration::MAX })
     }
 
     /// Ends the silent sessions, and returns their holders. Those in `delegation_holders` continue under a new id.

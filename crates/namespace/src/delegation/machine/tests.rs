@@ -195,18 +195,44 @@ fn a_late_report_does_not_end_a_renewed_watch() {
 }
 
 #[test]
-fn many_watchers_are_refreshed_once_a_second_and_never_awaited() {
-    let (mut fixture, mut refresh_count) = (Fixture::new(false), 0);
-    (2..7).for_each(|id| fixture.watch_file(FILE, HolderId(id), 1));
-    for step in 0..40 {
-        if step < 25 {
-            fixture.announce_change(FILE, false);
-        }
-        assert_eq!(fixture.machine.find_watcher_wait(&fixture.machine.list_refreshes(FILE, None), fixture.now), None);
-        refresh_count += fixture.serve_recalls(HolderId(2)).len();
-        fixture.now += Duration::from_millis(100);
+fn a_change_waits_for_the_refresh_of_each_watcher() {
+    let mut fixture = Fixture::new(false);
+    (2..66).for_each(|id| fixture.watch_file(FILE, HolderId(id), 1));
+    (0..3).for_each(|_| fixture.announce_change(FILE, false));
+    let recalls = fixture.machine.list_refreshes(FILE, None);
+    for id in 2..66 {
+        assert!(fixture.machine.find_watcher_wait(&recalls, fixture.now).is_some());
+        assert_eq!(fixture.serve_recalls(HolderId(id)), [RecallKind::Refresh]);
     }
-    assert_eq!(refresh_count, 4);
+    assert_eq!(fixture.machine.find_watcher_wait(&recalls, fixture.now), None);
+}
+
+#[test]
+fn a_slow_watcher_delays_the_readers_of_a_merge_for_its_lease_but_not_the_merge() {
+    let (mut fixture, watcher) = (Fixture::new(false), HolderId(2));
+    fixture.watch_file(FILE, watcher, 1);
+    fixture.send_event(Event::Changing { lock: get_file_lock(FILE), author: None, changes_content: true });
+    let recalls = fixture.machine.list_merge_refreshes(FILE, None);
+    while fixture.now < WRITE_LEASE {
+        assert!(fixture.machine.find_watcher_wait(&recalls, fixture.now).is_some());
+        let is_merge_delayed = fixture.machine.find_proposal_wait(&recalls, fixture.now).is_some();
+        assert_eq!(is_merge_delayed, fixture.now < LeaderTimeouts::default().watcher);
+        fixture.send_event(Event::Heard(watcher));
+        fixture.now += pandofs_protocol::timing::POLL_TIME;
+    }
+    assert_eq!(fixture.machine.find_watcher_wait(&recalls, fixture.now), None);
+}
+
+#[test]
+fn two_commits_do_not_wait_for_the_refreshes_of_each_other() {
+    let (mut fixture, successor) = (Fixture::new(false), HolderId(2));
+    fixture.watch_file(FILE, successor, 1);
+    fixture.announce_change(FILE, true);
+    let (recalls, page_recall) = (fixture.machine.list_refreshes(FILE, None), fixture.take_recalls(successor)[0]);
+    fixture.send_event(Event::Served(successor, page_recall.sequence));
+    assert!(fixture.machine.find_watcher_wait(&recalls, fixture.now).is_some());
+    fixture.send_event(Event::Changing { lock: get_file_lock(FILE), author: Some(successor), changes_content: true });
+    assert_eq!(fixture.machine.find_watcher_wait(&recalls, fixture.now), None);
 }
 
 #[test]

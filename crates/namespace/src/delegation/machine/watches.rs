@@ -1,7 +1,6 @@
 //! Which buffers have which files open, and which of them can have pages.
 
 use std::collections::BTreeMap;
-use std::time::Duration;
 
 use pandofs_protocol::{BufferId, HolderId, Inode, RecallKind, Sequence};
 use pandofs_runtime::HashMap;
@@ -11,9 +10,6 @@ use super::sessions::Sessions;
 use super::{Context, WatchRequest};
 use crate::locks::get_file_lock;
 
-/// A change that has more watchers to refresh waits for none.
-const MAX_AWAITED_WATCHER_COUNT: usize = 4;
-
 type Watcher = (HolderId, BufferId);
 
 #[derive(Default)]
@@ -21,9 +17,14 @@ struct Watch {
     ticket: u64,
     has_pages: bool,
     page_recall: Option<Sequence>,
-    awaited_refresh: Option<Sequence>,
-    /// The earliest time of a refresh for which no change waits.
-    next_refresh_at: Duration,
+    /// The refreshes that can be unserved, oldest first.
+    refreshes: Vec<Refresh>,
+}
+
+struct Refresh {
+    sequence: Sequence,
+    /// Whether it covers a merge.
+    is_merge: bool,
 }
 
 impl Watch {
@@ -132,18 +133,28 @@ impl Watches {
     pub fn refresh_watchers(
         &mut self,
         inode: Inode,
+        is_merge: bool,
         is_exempt: impl Fn(HolderId) -> bool,
         sessions: &mut Sessions,
         context: &mut Context,
     ) {
-        let watches = Vec::from_iter(self.list_watches_mut(inode).filter(|(watcher, _)| !is_exempt(watcher.0)));
-        let is_awaited = watches.len() <= MAX_AWAITED_WATCHER_COUNT;
-        for (watcher, watch) in watches {
-            if !is_awaited {
-                let due_at = sessions.schedule_refresh(watcher, inode, watch.next_refresh_at.max(context.now), context);
-                (watch.awaited_refresh, watch.next_refresh_at) = (None, due_at + context.timeouts.refresh_interval);
-            } else if !watch.awaited_refresh.is_some_and(|sequence| sessions.is_undelivered(watcher.0, sequence)) {
-                watch.awaited_refresh = Some(sessions.send_recall(watcher, inode, RecallKind::Refresh, context));
+        for (watcher, watch) in self.list_watches_mut(inode).filter(|(watcher, _)| !is_exempt(watcher.0)) {
+            watch.refreshes.retain(|refresh| sessions.is_pending(watcher.0, refresh.sequence));
+            match watch.refreshes.last_mut().filter(|last| sessions.is_undelivered(watcher.0, last.sequence)) {
+                Some(last) => last.is_merge |= is_merge,
+                None => {
+                    let sequence = sessions.send_recall(watcher, inode, RecallKind::Refresh, context);
+                    watch.refreshes.push(Refresh { sequence, is_merge });
+                }
+            }
+        }
+    }
+
+    /// `author` commits on the latest version. Its refreshes can wait for the reply to that commit, so nobody may wait for them.
+    pub fn waive_refreshes(&mut self, inode: Inode, author: HolderId, sessions: &mut Sessions, context: &mut Context) {
+        for (_, watch) in self.list_watches_mut(inode).filter(|(watcher, _)| watcher.0 == author) {
+            for refresh in watch.refreshes.drain(..) {
+                sessions.remove_recall(author, refresh.sequence, context);
             }
         }
     }
@@ -153,8 +164,18 @@ impl Watches {
         self.list_watches(inode).filter_map(|(watcher, watch)| Some((watcher.0, watch.page_recall?)))
     }
 
-    /// The last one of each watcher. It can be served.
-    pub fn list_awaited_refreshes(&self, inode: Inode) -> impl Iterator<Item = (HolderId, Sequence)> {
-        self.list_watches(inode).filter_map(|(watcher, watch)| Some((watcher.0, watch.awaited_refresh?)))
+    /// For each watcher, the last recall of its pages and the last refresh. They can be served. With `only_merges`, it omits
+    /// the watchers and refreshes that no merge concerns.
+    pub fn list_refreshes(&self, inode: Inode, only_merges: bool) -> impl Iterator<Item = (HolderId, Sequence)> {
+        self.list_watches(inode).flat_map(move |((holder, _), watch)| {
+            let refresh = watch.refreshes.iter().rfind(|refresh| refresh.is_merge || !only_merges);
+            let page_recall = watch
+                .page_recall
+                .filter(|&sequence| !only_merges || refresh.is_some_and(|refresh| sequence < refresh.sequence));
+            page_recall
+                .into_iter()
+                .chain(refresh.map(|refresh| refresh.sequence))
+                .map(move |sequence| (holder, sequence))
+        })
     }
 }

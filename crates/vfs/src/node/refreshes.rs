@@ -1,0 +1,91 @@
+//! Passes the change of another mount to the kernel (K11). The leader shows that change to others only afterwards.
+
+use std::time::Duration;
+
+use futures_util::future::OptionFuture;
+use pandofs_client::open_file::PageCache;
+use pandofs_protocol::timing::REFRESH_TIMEOUT;
+use tokio::sync::oneshot;
+
+use super::size_updates::{FIRST_CHECK_INTERVAL, MAX_CHECK_INTERVAL};
+use super::{Node, run_until};
+use crate::NoControlDescriptor;
+use crate::state::NodeState;
+use crate::state::pages::{ALL_PAGES, Activity};
+
+/// An update that takes longer beside a fill has reached the page of that fill.
+const BLOCKED_UPDATE_TIME: Duration = Duration::from_millis(50);
+/// What the kernel reports for an id that the user namespace of the mount does not map.
+const OVERFLOW_ID: u32 = 65534;
+
+impl Node {
+    /// Returns once the kernel has the size, owner and mode. It retires the node if that takes [`REFRESH_TIMEOUT`].
+    ///
+    /// The refresh continues in the background if the kernel cannot adopt them before another call ends, because that call can
+    /// be waiting for the change that waits for this one.
+    pub(super) async fn refresh_kernel(&self) {
+        let (sender, receiver) = oneshot::channel::<()>();
+        self.spawn_task(async move |node| {
+            node.start_size_updates();
+            node.wait_until(|state| !state.size.is_stale() || !node.is_in_use()).await;
+            // Without a control descriptor, the next attribute reply brings the ownership.
+            let _ = node.send_ownership().await;
+            node.clear_outdated_sizes().await;
+            drop(sender);
+        });
+        let refresh = run_until(receiver, self.wait_for_blocking_call());
+        if self.get_runtime().run_with_timeout(REFRESH_TIMEOUT, refresh).await.is_err() {
+            self.retire_node();
+        }
+    }
+
+    /// The kernel can ignore all attributes during an edit. An update can wait for the page of a fill, and no other may start
+    /// meanwhile (K9b).
+    async fn wait_for_blocking_call(&self) {
+        let may_wait_for_page =
+            |state: &NodeState| state.size.has_running_update() && state.pages.find_locked_pages(&ALL_PAGES).is_some();
+        let blocked_update = async {
+            loop {
+                self.wait_until(may_wait_for_page).await;
+                let progress = self.wait_until(|state| !may_wait_for_page(state));
+                if self.get_runtime().run_with_timeout(BLOCKED_UPDATE_TIME, progress).await.is_err() {
+                    return;
+                }
+            }
+        };
+        let edit = self.wait_until(|state| state.pages.has_activity(Activity::EditWait) || self.has_truncation());
+        run_until(blocked_update, edit).await;
+    }
+
+    /// The kernel ignores a reply that an invalidation has overtaken, so this repeats until it reads the ownership back.
+    async fn send_ownership(&self) -> Result<(), NoControlDescriptor> {
+        let (mut interval, mut is_sent) = (FIRST_CHECK_INTERVAL, false);
+        while self.is_in_use() {
+            let cached = self.mount.kernel.read_cached_ownership(self.id).await?;
+            let Some(handle) = self.find_any_handle() else { break };
+            let expected = handle.file.get_known_attributes().get_ownership();
+            drop(handle);
+            let is_same_id = |cached_id, expected_id| cached_id == expected_id || is_sent && cached_id == OVERFLOW_ID;
+            if is_same_id(cached.uid, expected.uid)
+                && is_same_id(cached.gid, expected.gid)
+                && cached.mode == expected.mode
+            {
+                break;
+            }
+            let update = match self.get_state().size.has_running_update() {
+                true => None,
+                false => Some(self.start_size_update()),
+            };
+            let update = OptionFuture::from(update).await.transpose()?.flatten();
+            let (delay, was_sent) = (self.get_runtime().sleep(interval), is_sent);
+            is_sent |= update.is_some();
+            match update.filter(|_| !was_sent) {
+                // An update that has set the attributes can then wait for a locked page.
+                Some(update) => _ = run_until(update, delay).await,
+                None => delay.await,
+            }
+            interval = MAX_CHECK_INTERVAL.min(interval * 2);
+        }
+        Ok(())
+    }
+}

@@ -174,7 +174,11 @@ fn create_grant(
     row: Option<DelegationRow>,
 ) -> FileGrant {
     let (buffer, has_pages) = (request.file.buffer, level >= AccessLevel::Read);
-    leader.handle_event(Event::Watch(WatchRequest { inode, holder, buffer, ticket: request.ticket, has_pages }));
+    let watch = WatchRequest { inode, holder, buffer, ticket: request.ticket, has_pages };
+    leader.handle_event(Event::Watch(watch));
+    if matches!(level, AccessLevel::Read | AccessLevel::Map) {
+        leader.handle_event(Event::ReaderFound(watch));
+    }
     leader.handle_event(Event::ContentSent(inode, Some(holder)));
     let (sequence, machine) = (leader.allocate_sequence(), leader.get_machine());
     FileGrant {

@@ -84,6 +84,7 @@ impl Node {
     }
 
     pub async fn write_data(&self, file: &File, thread: u32, request: WriteRequest<'_>) -> Result<(), Error> {
+        let _direct_write = request.is_direct.then(|| self.start_activity(Activity::DirectWrite));
         let result = self.apply_write_request(file, thread, request).await;
         self.record_write_end(result.ok().map(|()| request.offset.saturating_add(request.data.len() as u64)));
         result

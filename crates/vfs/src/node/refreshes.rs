@@ -39,7 +39,7 @@ impl Node {
         }
     }
 
-    /// The kernel can ignore all attributes during an edit. An update can wait for the page of a fill, and no other may start
+    /// The kernel can ignore all attributes during an edit other than a direct write. An update can wait for the page of a fill, and no other may start
     /// meanwhile (K9b).
     async fn wait_for_blocking_call(&self) {
         let may_wait_for_page =
@@ -53,7 +53,10 @@ impl Node {
                 }
             }
         };
-        let edit = self.wait_until(|state| state.pages.has_activity(Activity::EditWait) || self.has_truncation());
+        let edit = self.wait_until(|state| {
+            state.pages.has_activity(Activity::EditWait) && !state.pages.has_activity(Activity::DirectWrite)
+                || self.has_truncation()
+        });
         run_until(blocked_update, edit).await;
     }
 

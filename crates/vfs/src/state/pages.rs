@@ -23,6 +23,8 @@ pub enum Activity {
     Edit,
     /// An edit waits for the client or for a size update.
     EditWait,
+    /// A write that bypasses the page cache. Unlike during other edits, the kernel adopts attributes meanwhile.
+    DirectWrite,
     /// A copy into the node waits for its source, and its caller holds the inode lock.
     SourceWait,
     /// A recall waits for the running reads, and new ones wait for it.

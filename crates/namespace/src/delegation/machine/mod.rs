@@ -74,6 +74,8 @@ pub(super) enum Event {
     Served(HolderId, Sequence),
     /// A grant starts or renews a watch.
     Watch(WatchRequest),
+    /// The watched buffer reads through a page cache.
+    ReaderFound(WatchRequest),
     /// The running change can have refreshed the other watchers already.
     WatchDuringChange(WatchRequest),
     /// A report does, so the watcher can have missed changes.
@@ -183,6 +185,7 @@ impl Machine {
                 }
             }
             Event::Watch(request) => self.watches.insert_watch(request, &mut self.sessions, context),
+            Event::ReaderFound(request) => self.watches.record_reader(request.inode, (request.holder, request.buffer)),
             Event::WatchDuringChange(request) => {
                 self.watches.insert_watch(request, &mut self.sessions, context);
                 // The change can be a merge.
@@ -190,6 +193,9 @@ impl Machine {
             }
             Event::LateWatch { request, is_outdated } => {
                 self.watches.insert_watch(request, &mut self.sessions, context);
+                if request.has_pages {
+                    self.watches.record_reader(request.inode, (request.holder, request.buffer));
+                }
                 if is_outdated || self.is_mapped_by_other(request.inode, Some(request.holder)) {
                     self.watches.recall_late_watch(request, is_outdated, &mut self.sessions, context);
                 }
@@ -236,8 +242,10 @@ impl Machine {
                         self.watches.waive_refreshes(inode, committer, &mut self.sessions, context);
                     }
                     let file = self.files.get(&inode).filter(|_| committer.is_some());
-                    let is_exempt =
-                        |holder| Some(holder) == author || file.is_some_and(|file| file.has_waiting_writer(holder));
+                    let is_exempt = |holder, has_reader: bool| {
+                        Some(holder) == author
+                            || !has_reader && file.is_some_and(|file| file.has_waiting_writer(holder))
+                    };
                     let is_merge = changes_content && author.is_none();
                     self.watches.refresh_watchers(inode, is_merge, is_exempt, &mut self.sessions, context);
                     if let Some(file) = self.files.get_mut(&inode).filter(|_| changes_content) {
@@ -260,7 +268,7 @@ impl Machine {
     }
 
     fn refresh_watcher(&mut self, inode: Inode, holder: HolderId, is_merge: bool, context: &mut Context) {
-        self.watches.refresh_watchers(inode, is_merge, |other| other != holder, &mut self.sessions, context);
+        self.watches.refresh_watchers(inode, is_merge, |other, _| other != holder, &mut self.sessions, context);
     }
 
     fn update_file<T>(&mut self, inode: Inode, update: impl FnOnce(&mut FileState, &mut Sessions) -> T) -> T {

@@ -16,6 +16,8 @@ type Watcher = (HolderId, BufferId);
 struct Watch {
     ticket: u64,
     has_pages: bool,
+    /// Whether the buffer has ever been granted pages without needing them for a write.
+    has_reader: bool,
     page_recall: Option<Sequence>,
     /// The refreshes that can be unserved, oldest first.
     refreshes: Vec<Refresh>,
@@ -82,6 +84,11 @@ impl Watches {
         }
     }
 
+    pub fn record_reader(&mut self, inode: Inode, watcher: Watcher) {
+        let watch = self.files.get_mut(&get_file_lock(inode)).and_then(|watches| watches.get_mut(&(inode, watcher)));
+        watch.into_iter().for_each(|watch| watch.has_reader = true);
+    }
+
     pub fn remove_watch(&mut self, holder: HolderId, buffer: BufferId, ticket: u64) {
         let Some(&inode) = self.inodes.get(&(holder, buffer)) else { return };
         let (lock, key) = (get_file_lock(inode), (inode, (holder, buffer)));
@@ -126,19 +133,23 @@ impl Watches {
             watch.recall_pages(watcher, inode, sessions, context);
         }
         if needs_refresh {
-            sessions.send_recall(watcher, inode, RecallKind::Refresh, context);
+            // The missed change can be a merge.
+            self.refresh_watchers(inode, true, |holder, _| holder != watcher.0, sessions, context);
         }
     }
 
+    /// `is_exempt` gets the holder of each watch, and whether that has a reader.
     pub fn refresh_watchers(
         &mut self,
         inode: Inode,
         is_merge: bool,
-        is_exempt: impl Fn(HolderId) -> bool,
+        is_exempt: impl Fn(HolderId, bool) -> bool,
         sessions: &mut Sessions,
         context: &mut Context,
     ) {
-        for (watcher, watch) in self.list_watches_mut(inode).filter(|(watcher, _)| !is_exempt(watcher.0)) {
+        for (watcher, watch) in
+            self.list_watches_mut(inode).filter(|(watcher, watch)| !is_exempt(watcher.0, watch.has_reader))
+        {
             watch.refreshes.retain(|refresh| sessions.is_pending(watcher.0, refresh.sequence));
             match watch.refreshes.last_mut().filter(|last| sessions.is_undelivered(watcher.0, last.sequence)) {
                 Some(last) => last.is_merge |= is_merge,

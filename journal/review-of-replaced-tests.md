@@ -1,41 +1,56 @@
 # Review of the replaced tests, and of the bugs called unfixable
 
-A model that had written none of the code made both reviews, mostly by reading. It compared the tests with those of release 0.3.0.
-**The fixes that it proposes were not built.**
+Two models that had written none of the reviewed code made these reviews, one after the other. The first compared the tests with those of release 0.3.0,
+and rejected eleven claims that a bug was unfixable. The second reviewed the fixes that followed. It read their code, journal entries and probe results, and ran nothing.
 
-## Bugs called unfixable
+## State of each row
 
 The question was whether a real attempt has shown that no fix is possible. A fix that is slow or hard counts as a fix, and so does a
 clear error without effect. The rows are those of the first three tables of the [known issues](../docs/known-issues.md).
 
-### Agreed
+### Fixed after an objection
+
+| Bug | Fix |
+|---|---|
+| A job deletes a file, and then writes its successor at another path | [A new rule](successors-at-other-paths.md). Its remainder is below. |
+| A deleted file returns after 30 days | The save fails with `ESTALE`. |
+| A removed directory shows old attributes | `fstat` fails with `ESTALE`. |
+| `syncfs` on a mount of root | [`fuseblk`](kernel-limits.md), from Linux 6.18. |
+| A 32-bit program of squashed root passes `access` | The table of system calls follows the ELF class. |
+| `read` beside a writer or a running program | It gives [the new bytes, or `ESTALE`](readers-beside-writers.md). |
+| Zeros after the former end of a file | [An append waits for preempted readers](preempted-readers.md). After a second objection, that includes threads which have sent no request. |
+| A lease outlasts a mount that is stopped by a signal | A watchdog process expires the attributes. |
+| A write in a private directory is public after a restored move | [Merges report undone moves](private-directories.md). |
+| Zeroed bytes and lost stores of mappings | [No page has data where the kernel can zero it](zeroed-pages.md). Two timeouts implied success. After an objection, they fail the next save. |
+| Old bytes or `EPERM` beside more than four mounts, or after a merge | [Each watcher is awaited](refreshes.md). |
+| An untraceable `RWF_APPEND` overwrites an append | It fails with `EINTR`. |
+
+### No fix is possible
 
 | Bug | Reason |
 |---|---|
 | A store is lost before Linux 6.2 | [It shows on ext4](lost-stores.md) in 5 of 5 runs, and the mount cannot exclude the kernel's write-back. |
 | Squashed root passes `access`, or can watch, in a searchable directory or from another PID namespace | [Both mount modes were probed](kernel-limits.md). No request tells those calls from permitted ones. |
 | `syncfs` on a mount of another user than root, or on a kernel that sends no request | Only a commit of each `write` remains, which exposes partial rewrites. |
-| `fstat` and mappings of a reader beside a writer or a running program of its mount | One kernel inode has one size and one page cache. |
+| `fstat`, mappings and `sendfile` of a reader beside a writer or a running program of its mount | One kernel inode has one size and one page cache. `sendfile` was not probed. |
+| Zeros in a read beside a truncation | ext4 gave them in 564 of 1,000 rounds. |
 | The offset after an append, beside another mount's unsaved append | The kernel computes it before any request, and [three attempts](bugs/open-files/append-offset-misses-other-mount.md) failed. |
 | A conflict copy has an overwritten version | [`rm f` is also how a user keeps the copy](bugs/merges/overwritten-version-remains.md). |
 
 Three further rows were accepted earlier, and only their new cases were reviewed: the rescued scratch file, the revoked certificate and the restored shard.
 
-### Not agreed
+### No fix is possible without breaking another requirement
 
-| Bug | Objection | Proposed fix |
-|---|---|---|
-| A job deletes a file, and then writes its successor at another path | No attempt is recorded. P2 lists it as an exception. | The origin cannot know the successor, but need not. Count a discarded version that the site lacks as a predecessor of every creation of the next 30 s. That ships temporary files. Narrowing it to creations by the same uid or process session would ship fewer. |
-| A deleted file returns after 30 days | [The rejected error](bugs/open-files/k13-deleted-file-returns-after-lease.md) was one for every purged file. | The leader can tell that the handle's last location check is older than the purge log. Only then, fail the save with `ESTALE`. |
-| An untraceable `RWF_APPEND` overwrites an append | The flag is invisible, but the dangerous request is not. | Fail a write of an untraceable caller that starts at the kernel's size while the file is longer, and correct that size. A `pwrite` at that offset would fail once too. The limit of four mounts is a choice. |
-| `syncfs` on a mount of root, on Linux 7.3 | `fuseblk` worked in the probe, and was rejected for the name of the type. | Use it where the kernel needs it. |
-| `read` beside a writer or a running program of its mount | Both cases assert only what `read` returns, and a READ names its handle. The attempts omit direct I/O. | From Linux 6.6, give read-only handles `FOPEN_DIRECT_IO`, and answer from the current version. They lose the page cache, and `fstat` stays wrong. |
-| Zeros after the former end of a file | The cause is [called probable](open-file-layer.md), and has no probe. | The same direct I/O, with which the kernel pads no reply. |
-| A lease outlasts a stopped mount or clock | Both cases pass with `--no-cache`. | No fix with a cache is known. So this is a cost that was accepted for speed. |
-| A 32-bit program of squashed root passes `access` | Only the numbers of its system calls differ. | Select their table by the ELF class of `/proc/PID/exe`. |
-| Old bytes in a mapping, `EPERM` of `fchmod` or a wrong offset, beside more than four mounts or after a merge | A commit waits for up to four mounts, so the mechanism exists. | Wait for all of them, and in merges too. It slows commits. |
-| `getcwd` gives an old path | [An exact rule](working-directories.md#options) is known, and was not built. | Let a rename wait for the mounts that hold the directory, for a bounded time. |
-| A removed directory shows old attributes through `O_PATH` | Leases for it were not built. | Return `ESTALE` once the record is purged, in place of the last attributes. The row's other trigger has a passing case, `removed_directory_differs_between_mounts`. |
+| Bug | Requirement that the only known fix breaks |
+|---|---|
+| An old name, attribute or page, on a mount that is frozen, cut off or starved, or whose clocks stop | The kernel may cache, and a dead mount does not block writers. The cases pass with `--no-cache`, where a `stat` takes 1.6 ms instead of 6 µs. |
+| Zeros for a preempted reader outside the mount's PID namespace, before Linux 6.6 or with a descriptor from inside | A cached read needs no request, and a handle can be mapped. That follows from reading, and has no probe of its own. |
+| A temporary file is taken for the successor of a deleted file | Temporary files that outrun the link leave the lag bounded. Both jobs make identical calls. The safe rule was built, and failed four simulator tests. |
+
+### Accepted by design, and not shown to be unfixable
+
+`getcwd` is wrong for about 0.4 s after another mount's move. Its case is unchanged and passes, and the design lets no rename wait for it.
+[An exact rule](working-directories.md#options) for running mounts is known, and was not built.
 
 ## Replaced tests
 
@@ -69,7 +84,14 @@ Each of these passes in its stricter form. Two runs of the history checker on re
   of its predecessors had 128 MiB. It also passed once with 32 MiB.
 - The other changes of `tests/cases`, and those of the tests of `client`, `admin`, `namespace`, `fsck`, the balancer, the write-ahead log and the simulated disk, keep their outcomes.
 - `a_lost_log_is_remembered_across_starts` went with its mechanism. `emptied_site_is_not_founded_again` asserts the outcome.
-- The oracle of `exposure_histories.rs` excuses only barriers that a call has removed. It runs 12 seeds by default, and had 16 at first.
+- The oracle of `exposure_histories.rs` excuses only barriers that a call has removed. It runs 12 seeds by default, and had 16 at first. It has since lost
+  two more excuses, and gained a workload of directory moves.
+- `running_program_freezes_readers` accepts `ESTALE` while the program runs, never old bytes, and now requires the new bytes afterwards.
+- `syncfs_skips_open_files` keeps its assertion, but is skipped without root, loop devices or Linux 6.18. `site_outage_kills_jobs` mounts with `hard`.
+- `a_file_can_be_opened_again_after_its_commit_has_expired` sets the former default of `session_retention`.
+- These are stricter than their predecessors: `a_local_unlink_holds_after_the_purge_log_expires`, `a_change_waits_for_the_refresh_of_each_watcher`,
+  `preempted_reader_gets_no_zeros_beside_an_append` and `a_full_site_keeps_the_input_of_a_missing_file_although_a_third_site_holds_that_file`.
+  The price of the last is that a full site stays full in more situations.
 
 ### Not reviewed
 

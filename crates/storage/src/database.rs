@@ -10,9 +10,9 @@ use pandofs_runtime::SharedRuntime;
 use pandofs_types::ShardId;
 use tokio::sync::oneshot;
 
-use crate::engine::expect_read;
+use crate::sealed::LowerRows;
 use crate::table::{Context, FrozenTable};
-use crate::{Engine, KeyRange, Table, TableChanges};
+use crate::{Engine, Table, TableChanges};
 
 /// The tables of one node.
 pub struct Database {
@@ -29,6 +29,7 @@ impl Database {
             cache: RefCell::default(),
             dirty_bytes: Cell::new(0),
             has_history_garbage: Cell::new(false),
+            has_deep_table: Cell::new(false),
             key_buffer: RefCell::default(),
         });
         Rc::new(Self { context, tables: RefCell::default(), is_writing_checkpoint: Cell::new(false) })
@@ -49,6 +50,11 @@ impl Database {
         self.context.has_history_garbage.get()
     }
 
+    /// Whether a table has so many sealed layers and runs that a checkpoint is due for the speed of its reads.
+    pub fn has_deep_table(&self) -> bool {
+        self.context.has_deep_table.get()
+    }
+
     /// Makes durable, atomically, exactly the writes that precede this call. The checkpoint starts at once and proceeds
     /// even if the returned future is dropped. After an error nothing is lost: the next checkpoint includes the writes.
     ///
@@ -59,6 +65,7 @@ impl Database {
         assert!(!self.is_writing_checkpoint.replace(true), "the previous checkpoint is still in progress");
         let tables: Vec<_> = self.tables.borrow().values().filter_map(Table::freeze_changes).collect();
         self.context.has_history_garbage.set(false);
+        self.context.has_deep_table.set(false);
         let engine = self.context.engine.clone();
         let write = self.context.runtime.run_blocking(move || write_layers(&*engine, &tables));
 
@@ -76,7 +83,7 @@ impl Database {
     }
 
     fn retire_frozen_layers(&self) {
-        let unused: Vec<_> = self.tables.borrow().values().filter_map(Table::retire_frozen).collect();
+        let unused: Vec<_> = self.tables.borrow().values().flat_map(Table::retire_frozen).collect();
         if !unused.is_empty() {
             self.context.drop_in_background(unused);
         }
@@ -85,10 +92,11 @@ impl Database {
 
 /// Runs on the checkpoint thread.
 fn write_layers(engine: &dyn Engine, layers: &[FrozenTable]) -> io::Result<()> {
-    let tables = layers.iter().map(|&FrozenTable { shard, ref layer, ref discarded }| TableChanges {
-        shard,
-        discarded,
-        layer: layer.get_view(&KeyRange::all(), &|key| expect_read(engine.get(shard, key), shard)),
+    let tables = layers.iter().map(|&FrozenTable { shard, ref sealed, ref discarded }| {
+        let mut parts = LowerRows { shard, sealed, engine }.list_changes();
+        parts
+            .drain(..parts.iter().rposition(|part| part.as_layer().is_some_and(|layer| layer.is_cleared)).unwrap_or(0));
+        TableChanges { shard, discarded, parts }
     });
     match tables.collect::<Vec<_>>().as_slice() {
         [] => Ok(()),

@@ -7,8 +7,8 @@ use std::sync::Arc;
 use bytes::Bytes;
 use pandofs_types::ShardId;
 
-use crate::layer::LayerView;
-use crate::{DiscardedRanges, KeyHead, KeyRange, Retention};
+use crate::sealed::SealedChanges;
+use crate::{DiscardedRanges, KeyHead, KeyRange, Retention, WriteKind};
 
 /// Receives the key and the value of each row of a scan. A value of `None` only reports the cost of passing a deleted
 /// or overwritten row.
@@ -56,10 +56,22 @@ pub struct Change<'a> {
     pub is_new: bool,
 }
 
+impl Change<'_> {
+    #[inline]
+    pub(crate) fn get_kind(&self) -> WriteKind {
+        match self.value {
+            None => WriteKind::Delete,
+            Some(_) if self.is_new => WriteKind::Insert,
+            Some(_) => WriteKind::Put,
+        }
+    }
+}
+
 /// The changes to one table in a checkpoint.
 pub struct TableChanges<'a> {
     pub(crate) shard: ShardId,
-    pub(crate) layer: LayerView<'a>,
+    /// Oldest first. Only the first can be cleared.
+    pub(crate) parts: Vec<SealedChanges<'a>>,
     pub(crate) discarded: &'a DiscardedRanges,
 }
 
@@ -70,7 +82,7 @@ impl TableChanges<'_> {
 
     /// Whether every row of the table is deleted before the changed rows are applied.
     pub fn is_cleared(&self) -> bool {
-        self.layer.is_cleared
+        self.parts.first().and_then(SealedChanges::as_layer).is_some_and(|layer| layer.is_cleared)
     }
 
     /// All discarded ranges of the table. Once the checkpoint is durable, the engine can remove their rows at any time.
@@ -79,15 +91,27 @@ impl TableChanges<'_> {
     }
 
     /// `None` if the row `key` is unchanged, and `Some(None)` if it is deleted.
-    pub(crate) fn get(&self, key: &[u8]) -> Option<Option<&[u8]>> {
-        let change = self.layer.sections.iter().find_map(|section| section.get(KeyHead::new(key), key));
-        change.or(self.is_cleared().then_some(None))
+    pub(crate) fn get(&self, key: &[u8]) -> io::Result<Option<Option<Bytes>>> {
+        let mut changes = self.parts.iter().rev().filter_map(|part| match part {
+            SealedChanges::Layer(layer) => {
+                let change = layer.sections.iter().find_map(|section| section.get(KeyHead::new(key), key));
+                change.map(|value| Ok(value.map(Bytes::copy_from_slice)))
+            }
+            SealedChanges::Run(run) => run.get(key).transpose(),
+        });
+        Ok(changes.next().transpose()?.or(self.is_cleared().then_some(None)))
     }
 
-    /// In ascending key order. None is discarded.
-    pub fn iter_rows(&self) -> impl Iterator<Item = Change<'_>> {
-        let parts = self.discarded.list_remaining_parts(&KeyRange::all()).into_iter();
-        parts.flat_map(|part| self.layer.sections.iter().flat_map(move |section| section.iter_changes(&part)))
+    /// Visits the changes that are not discarded, in the order in which they apply. A key can occur more than once.
+    pub fn visit_changes(&self, mut visitor: impl FnMut(Change)) -> io::Result<()> {
+        let ranges = self.discarded.list_remaining_parts(&KeyRange::all());
+        for (part, range) in self.parts.iter().flat_map(|part| ranges.iter().map(move |range| (part, range))) {
+            match part {
+                SealedChanges::Layer(layer) => layer.iter_changes(range).for_each(&mut visitor),
+                SealedChanges::Run(run) => run.visit_changes(range, &mut visitor)?,
+            }
+        }
+        Ok(())
     }
 }
 

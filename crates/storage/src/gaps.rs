@@ -4,7 +4,7 @@
 //! over all earlier deletions, first as rows that the active layer hides and later as the engine's own tombstones.
 //!
 //! A *gap* is a key range in which every visible row belongs to the active layer. Writes go to that layer, so only
-//! freezing it can invalidate a gap.
+//! sealing it or installing a run can invalidate a gap.
 
 use std::collections::BTreeMap;
 use std::mem;
@@ -13,7 +13,8 @@ use std::ops::{Bound, ControlFlow};
 use bytes::Bytes;
 
 use crate::layer::LayerView;
-use crate::scan::{ChangeFinder, LowerRows};
+use crate::scan::ChangeFinder;
+use crate::sealed::LowerRows;
 use crate::{HistoryKey, KeyRange, RowVisitor};
 
 const MAX_GAP_COUNT: usize = 1024;
@@ -123,7 +124,7 @@ impl Gaps {
         }
     }
 
-    /// Ends each gap at the key that `find_end` returns for it, if any. Freezing the active layer requires that no gap
+    /// Ends each gap at the key that `find_end` returns for it, if any. Sealing the active layer requires that no gap
     /// contains one of its rows.
     pub fn truncate_gaps(&mut self, mut find_end: impl FnMut(&KeyRange) -> Option<Bytes>) {
         self.0.retain(|_, Gap { range, .. }| {

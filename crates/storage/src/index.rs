@@ -155,10 +155,4 @@ impl Index {
             &leaf.slots[first..if index == end.leaf_index { end.slot_index } else { leaf.slots.len() }]
         })
     }
-
-    /// Turns each insertion into a put.
-    pub fn demote_insertions(&mut self) {
-        let slots = self.leaves.iter_mut().flat_map(|leaf| &mut leaf.slots);
-        slots.filter(|slot| slot.kind == Kind::Insert).for_each(|slot| slot.kind = Kind::Put);
-    }
 }

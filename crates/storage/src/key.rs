@@ -32,6 +32,11 @@ impl KeyHead {
         &key[PREFIX_LENGTH.min(key.len())..]
     }
 
+    /// The key that has this head and `tail`.
+    pub(crate) fn to_key(self, tail: &[u8]) -> Vec<u8> {
+        [&self.0.to_be_bytes()[..PREFIX_LENGTH.min(usize::from(self.0 as u8))], tail].concat()
+    }
+
     /// Whether only one key has this head.
     #[inline]
     pub fn is_complete(self) -> bool {

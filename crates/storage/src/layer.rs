@@ -11,6 +11,9 @@ use crate::index::Kind;
 use crate::section::{Base, DeltaCombiner, LowerReader, Section, WRITE_OVERHEAD_BYTES};
 use crate::{Change, KeyHead, KeyRange};
 
+/// A scan of a sealed layer folds up to this many keys for itself alone. For more, it copies their sections.
+const MAX_SCAN_FOLD_COUNT: usize = 16;
+
 /// The indexed sections of a layer that overlap some key range, in ascending key order.
 pub(crate) struct LayerView<'a> {
     /// Every row below the layer is deleted.
@@ -22,6 +25,26 @@ impl<'a> LayerView<'a> {
     pub fn iter_changes(&self, range: &KeyRange) -> impl Iterator<Item = Change<'a>> {
         self.sections.iter().flat_map(move |section| section.iter_changes(range))
     }
+}
+
+/// The net changes of `layers`, which are oldest first, in `range` and in ascending key order.
+pub(crate) fn merge_layers<'a>(layers: &[&LayerView<'a>], range: &KeyRange) -> impl Iterator<Item = Change<'a>> {
+    let changes = layers.iter().map(|layer| layer.iter_changes(range));
+    let mut cursors = Vec::from_iter(changes.filter_map(|mut changes| Some((changes.next()?, changes))));
+    std::iter::from_fn(move || {
+        // Of equal keys, this is the oldest.
+        let (first_index, &(mut result, _)) = cursors.iter().enumerate().min_by_key(|(_, (change, _))| change.key)?;
+        let mut index = 0;
+        cursors.retain_mut(|(change, changes)| {
+            index += 1;
+            if index - 1 != first_index && change.key != result.key {
+                return true;
+            }
+            result.value = change.value;
+            changes.next().map(|next| *change = next).is_some()
+        });
+        Some(result)
+    })
 }
 
 fn get_tag_range(range: &KeyRange) -> RangeInclusive<u8> {
@@ -161,6 +184,12 @@ impl Layer {
         self.index_rows();
     }
 
+    /// Adds the writes of `newer`, which is not cleared, and lies directly above this layer.
+    pub fn append_writes(&mut self, newer: &Self) {
+        let writes = newer.sections.sections.iter().flat_map(Section::iter_writes);
+        writes.for_each(|(kind, key, value)| self.append_write(kind, key, value));
+    }
+
     pub fn freeze(self, combiner: Option<DeltaCombiner>) -> FrozenLayer {
         let freeze_section = |section| FrozenSection { unindexed: Mutex::new(section), ..FrozenSection::default() };
         let Sections { tags, sections } = self.sections;
@@ -197,7 +226,7 @@ impl FrozenSection {
     }
 }
 
-/// The layer of a checkpoint. All its deltas are folded before the engine receives it.
+/// A sealed layer. All its deltas are folded before the engine receives it.
 pub(crate) struct FrozenLayer {
     is_cleared: bool,
     pub byte_count: usize,
@@ -224,11 +253,29 @@ impl FrozenLayer {
         LayerView { is_cleared: self.is_cleared, sections }
     }
 
-    /// A copy that is valid whether or not the engine has applied this layer.
-    pub fn copy_for_retry(&self, lower: LowerReader) -> Layer {
-        let mut sections: Vec<Section> = self.get_view(&KeyRange::all(), lower).sections.into_iter().cloned().collect();
-        sections.iter_mut().for_each(Section::demote_insertions);
-        let sections = Sections { tags: self.sections.tags.clone(), sections };
-        Layer { is_cleared: self.is_cleared, sections, byte_count: 0 }
+    /// Like [`Self::get_view`], but the results of deltas can instead be in a second layer, above the view.
+    pub fn get_scan_views(&self, range: &KeyRange, lower: LowerReader) -> (LayerView<'_>, Option<Layer>) {
+        let base = &Base::new(self.combiner, self.is_cleared, lower);
+        let sections = &self.sections.sections[self.sections.find_indexes(range)];
+        let sections = Vec::from_iter(sections.iter().map(|section| section.get_indexed(base)));
+        let keys = sections.iter().flat_map(|section| section.iter_deferred_keys(range));
+        let keys = Vec::from_iter(keys.take(MAX_SCAN_FOLD_COUNT + 1));
+        if keys.len() > MAX_SCAN_FOLD_COUNT {
+            return (self.get_view(range, lower), None);
+        }
+        let mut folded = Layer::default();
+        keys.iter().for_each(|key| folded.append_row(key, self.get(key, lower).flatten().as_deref()));
+        folded.index_rows();
+        (LayerView { is_cleared: self.is_cleared, sections }, (!keys.is_empty()).then_some(folded))
+    }
+
+    /// Reverses [`Layer::freeze`].
+    pub fn unfreeze(self) -> Layer {
+        let unfreeze_section = |FrozenSection { unindexed, indexed, .. }| {
+            indexed.into_inner().unwrap_or_else(|| unindexed.into_inner().expect("no thread panicked while indexing"))
+        };
+        let Sections { tags, sections } = self.sections;
+        let sections = Sections { tags, sections: sections.into_iter().map(unfreeze_section).collect() };
+        Layer { is_cleared: self.is_cleared, sections, byte_count: self.byte_count }
     }
 }

@@ -84,13 +84,13 @@ impl Engine for MemoryEngine {
                 rows.extract_if(bounds, |_, _| true).for_each(drop);
             }
             discarded.clone_from(changes.get_discarded_ranges());
-            for Change { key, value, is_new } in changes.iter_rows() {
+            changes.visit_changes(|Change { key, value, is_new }| {
                 let previous = match value {
                     Some(value) => rows.insert(Bytes::copy_from_slice(key), Bytes::copy_from_slice(value)),
                     None => rows.remove(key),
                 };
                 assert!(!is_new || previous.is_none(), "the new row {key:02x?} exists");
-            }
+            })?;
         }
         Ok(())
     }

@@ -4,12 +4,10 @@ use std::mem;
 use std::ops::ControlFlow;
 
 use bytes::Bytes;
-use pandofs_types::ShardId;
 use serde::{Deserialize, Serialize};
 
-use crate::engine::expect_read;
-use crate::layer::{FrozenLayer, LayerView};
-use crate::{EngineReader, KeyRange, RowVisitor};
+use crate::layer::LayerView;
+use crate::{KeyRange, RowVisitor};
 
 /// A scan stops once it has `row_count` rows, or at least `byte_count` bytes of keys and values. The last row may
 /// exceed `byte_count`, so with non-zero limits an empty result means an empty range.
@@ -92,46 +90,4 @@ pub(crate) fn visit_layer(
         })?;
     }
     rows.try_for_each(|(key, value)| visitor(key, Some(value)))
-}
-
-/// The rows of one table below its active layer.
-#[derive(Clone, Copy)]
-pub(crate) struct LowerRows<'a> {
-    pub shard: ShardId,
-    pub frozen: Option<&'a FrozenLayer>,
-    pub engine: &'a dyn EngineReader,
-}
-
-impl<'a> LowerRows<'a> {
-    pub fn read_engine(&self, key: &[u8]) -> Option<Bytes> {
-        expect_read(self.engine.get(self.shard, key), self.shard)
-    }
-
-    /// The answer of the frozen layer, if it has one.
-    pub fn get_frozen(&self, key: &[u8]) -> Option<Option<Bytes>> {
-        self.frozen?.get(key, &|key| self.read_engine(key))
-    }
-
-    pub fn get_frozen_view(&self, range: &KeyRange) -> Option<LayerView<'a>> {
-        Some(self.frozen?.get_view(range, &|key| self.read_engine(key)))
-    }
-
-    pub fn visit_rows(&self, range: &KeyRange, visitor: &mut RowVisitor) -> ControlFlow<()> {
-        match self.get_frozen_view(range) {
-            Some(frozen) => visit_layer(&frozen, range, visitor, |visitor| self.visit_engine(range, visitor)),
-            None => self.visit_engine(range, visitor),
-        }
-    }
-
-    fn visit_engine(&self, range: &KeyRange, visitor: &mut RowVisitor) -> ControlFlow<()> {
-        let mut flow = ControlFlow::Continue(());
-        if !range.is_empty() {
-            let result = self.engine.scan(self.shard, range, &mut |key, value| {
-                flow = visitor(key, value);
-                flow
-            });
-            expect_read(result, self.shard);
-        }
-        flow
-    }
 }

@@ -149,6 +149,22 @@ impl Section {
         range.end.as_deref().is_none_or(|end| head < KeyHead::new(end)).then_some(head)
     }
 
+    /// The keys in `range` that have deferred deltas, in ascending order.
+    pub fn iter_deferred_keys(&self, range: &KeyRange) -> impl Iterator<Item = &[u8]> {
+        let keys = self.deferred.range(KeyHead::new(&range.start)..).map(|(_, each)| self.get_key(&each.deltas[0]));
+        keys.take_while(|key| range.ends_after(key))
+    }
+
+    /// Writes that have the effect of this section, in the order in which they must be applied.
+    pub fn iter_writes(&self) -> impl Iterator<Item = (Kind, &[u8], &[u8])> {
+        let indexed = self.index.iter_leaves(Position::default(), self.index.get_end(), false).flatten();
+        let slots = indexed.chain(self.deferred.values().flat_map(|each| &each.deltas)).chain(&self.unindexed);
+        slots.filter(|slot| slot.kind != Kind::Cancel).map(|slot| {
+            let (key, value) = self.arena.get_record(slot.address);
+            (slot.kind, key, value)
+        })
+    }
+
     /// The value of `key` in a frozen section, if it has deferred deltas.
     pub fn evaluate_deferred(&self, head: KeyHead, key: &[u8], base: &Base) -> Option<Option<Bytes>> {
         let deferred = if head.is_complete() { self.deferred.get(&head) } else { None }?;
@@ -221,11 +237,6 @@ impl Section {
             None => self.index.insert_slot(position, result),
         }
         added_bytes
-    }
-
-    /// Forgets that present rows are absent below.
-    pub fn demote_insertions(&mut self) {
-        self.index.demote_insertions();
     }
 
     #[inline]

@@ -5,9 +5,10 @@ use std::sync::Arc;
 use bytes::Bytes;
 use pandofs_types::ShardId;
 
-use crate::layer::{FrozenLayer, Layer, LayerView};
-use crate::scan::{LowerRows, collect_rows, visit_layer};
-use crate::{DiscardedRanges, EngineReader, KeyHead, KeyRange, MemoryEngine, ScanLimit};
+use crate::layer::{Layer, LayerView};
+use crate::scan::{collect_rows, visit_layer};
+use crate::sealed::Sealed;
+use crate::{DiscardedRanges, KeyHead, KeyRange, MemoryEngine, ScanLimit, TableReader};
 
 const MIN_COPIED_ROW_COUNT: usize = 256;
 const MAX_COPIED_ROW_COUNT: usize = 4096;
@@ -26,13 +27,10 @@ pub(crate) fn compute_copy_limit(active: &LayerView, range: &KeyRange) -> ScanLi
 /// The rows that one range of a table had when the snapshot was created. Keys outside that range are always absent.
 /// Writes to the snapshot do not affect the table. The engine retains overwritten rows until the snapshot is dropped.
 pub struct TableSnapshot {
-    pub(crate) shard: ShardId,
     pub(crate) range: KeyRange,
-    pub(crate) discarded: Arc<DiscardedRanges>,
     /// A copy of the active layer or of all rows, which also receives the snapshot's own writes.
     pub(crate) overlay: Layer,
-    pub(crate) frozen: Option<Arc<FrozenLayer>>,
-    pub(crate) engine: Box<dyn EngineReader>,
+    pub(crate) lower: TableReader,
 }
 
 impl TableSnapshot {
@@ -46,23 +44,24 @@ impl TableSnapshot {
         let mut overlay = Layer::new_cleared();
         rows.iter().for_each(|(key, value)| overlay.append_row(key, Some(value)));
         overlay.index_rows();
-        Self { shard, range: range.clone(), discarded, overlay, frozen: None, engine: Box::new(MemoryEngine::new()) }
+        let lower = TableReader { shard, discarded, sealed: Vec::new(), engine: Arc::new(MemoryEngine::new()) };
+        Self { range: range.clone(), overlay, lower }
     }
 
     pub fn get(&self, key: &[u8]) -> Option<Bytes> {
-        if !self.range.contains(key) || self.discarded.contains(key) {
+        if !self.range.contains(key) || self.lower.discarded.contains(key) {
             return None;
         }
-        let lower = self.get_lower_rows();
         match self.overlay.get(KeyHead::new(key), key) {
             Some(value) => value.map(Bytes::copy_from_slice),
-            None => lower.get_frozen(key).unwrap_or_else(|| lower.read_engine(key)),
+            None => self.lower.get(key),
         }
     }
 
     /// The first rows of `range`, in ascending key order.
     pub fn scan(&self, range: &KeyRange, limit: ScanLimit) -> Vec<(Bytes, Bytes)> {
-        let (parts, lower) = (self.discarded.list_remaining_parts(&self.range.intersect(range)), self.get_lower_rows());
+        let (parts, lower) =
+            (self.lower.discarded.list_remaining_parts(&self.range.intersect(range)), self.lower.get_lower_rows());
         collect_rows(limit, |visitor| {
             parts.iter().try_for_each(|part| {
                 visit_layer(&self.overlay.get_view(part), part, visitor, |visitor| lower.visit_rows(part, visitor))
@@ -80,13 +79,8 @@ impl TableSnapshot {
         self.overlay.index_rows();
     }
 
-    /// The memory of the snapshot's own rows, and its share of the frozen layer that it retains.
+    /// The memory of the snapshot's own rows, and its share of the sealed layers that it retains.
     pub fn get_byte_count(&self) -> usize {
-        let frozen_share = self.frozen.as_ref().map_or(0, |frozen| frozen.byte_count / Arc::strong_count(frozen));
-        self.overlay.get_byte_count() + frozen_share
-    }
-
-    fn get_lower_rows(&self) -> LowerRows<'_> {
-        LowerRows { shard: self.shard, frozen: self.frozen.as_deref(), engine: &*self.engine }
+        self.overlay.get_byte_count() + self.lower.sealed.iter().map(Sealed::get_byte_share).sum::<usize>()
     }
 }

@@ -45,7 +45,9 @@ impl Engine for CountingEngine {
     }
 
     fn write_checkpoint(&self, tables: &[TableChanges]) -> io::Result<()> {
-        self.written_row_count.fetch_add(tables.iter().flat_map(TableChanges::iter_rows).count(), Ordering::Relaxed);
+        for table in tables {
+            table.visit_changes(|_| _ = self.written_row_count.fetch_add(1, Ordering::Relaxed))?;
+        }
         self.inner.write_checkpoint(tables)
     }
 }

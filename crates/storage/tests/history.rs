@@ -8,8 +8,8 @@ use bytes::Bytes;
 use pandofs_runtime_sim::SimulatedDisk;
 use pandofs_storage::testing::TestRuntime;
 use pandofs_storage::{
-    Database, EngineReader, HistoryTags, KeyRange, LsmEngine, LsmOptions, MemoryEngine, Retention, ScanLimit, Table,
-    WriteId, WriteKind, copy_rows_to_history, get_history_range,
+    Database, EngineReader, HistoryTags, KeyRange, LsmEngine, LsmOptions, MemoryEngine, PreparedRun, Retention,
+    ScanLimit, Table, WriteId, WriteKind, copy_rows_to_history, get_history_range,
 };
 use pandofs_types::ShardId;
 
@@ -90,6 +90,7 @@ struct Model {
     /// Deltas that are recorded after those with greater timestamps.
     delayed_deltas: Vec<(Bytes, Bytes, WriteId)>,
     retention: Retention,
+    uses_runs: bool,
 }
 
 impl Model {
@@ -99,13 +100,31 @@ impl Model {
         }
     }
 
+    /// The run also has rows without history: some before its history tags, and some after them.
+    fn install_run(&mut self, writes: &mut Vec<(Bytes, WriteKind, Bytes)>, id: WriteId) {
+        for index in 0..self.random.generate_below(40) as u8 {
+            writes.push((
+                vec![[0, 0, 2, 0x11][usize::from(index % 4)], index].into(),
+                WriteKind::Put,
+                encode_counter(0),
+            ));
+        }
+        let rows = writes.iter().map(|(key, kind, value)| (&key[..], *kind, &value[..]));
+        self.node.table.install_run(&PreparedRun::build(rows, HistoryTags::new(&[1, 0x10])), id);
+        writes.clear();
+    }
+
     fn commit_transaction(&mut self) {
+        let (uses_runs, mut run_writes) = (self.uses_runs && self.random.generate_below(3) == 0, Vec::new());
         let (mut rows, timestamp) = (self.states.last().unwrap().clone(), self.states.len() as u64);
-        for index in 0..self.random.generate_below(12) as u32 {
+        for index in (0..self.random.generate_below(if uses_runs { 60 } else { 12 }) as u32).map(|each| 2 * each + 1) {
             let (key, value) = (self.random.generate_key(), encode_counter(self.random.generate_below(1000)));
             let (id, previous) = (WriteId { timestamp, index, writer: 0 }, rows.remove(&key));
             let choice = self.random.generate_below(if key[0] == 1 { 2 } else { 2 + 20 * u64::from(key[1]) });
             if choice >= 2 {
+                if !run_writes.is_empty() {
+                    self.install_run(&mut run_writes, WriteId { index: index - 1, ..id });
+                }
                 rows.insert(key.clone(), add_counters(&key, previous.as_deref(), &[&value]).unwrap());
                 self.delayed_deltas.push((key, value, id));
                 continue;
@@ -113,8 +132,16 @@ impl Model {
             self.record_delayed_deltas(|delayed_key, _| *delayed_key == key);
             let kind = [WriteKind::Delete, if previous.is_some() { WriteKind::Put } else { WriteKind::Insert }]
                 [choice as usize];
-            self.node.table.record_history(&key, kind, if choice == 0 { &[] } else { &value }, id);
+            if uses_runs {
+                run_writes.push((key.clone(), kind, value.clone()));
+            } else {
+                self.node.table.delete(&key);
+                self.node.table.record_history(&key, kind, if choice == 0 { &[] } else { &value }, id);
+            }
             rows.extend((choice == 1).then_some((key, value)));
+        }
+        if uses_runs {
+            self.install_run(&mut run_writes, WriteId { timestamp, index: u32::MAX, writer: 0 });
         }
         if self.random.generate_below(4) > 0 {
             self.record_delayed_deltas(|_, each| each == timestamp);
@@ -177,10 +204,16 @@ impl Model {
 
 #[test]
 fn reads_as_of_retained_timestamps_equal_the_replay() {
-    for seed in 0..60 {
+    for (seed, uses_runs) in (0..60).map(|seed| (seed, false)).chain((0..30).map(|seed| (seed, true))) {
         let (node, states) = (Node::open(SimulatedDisk::new(0)), vec![Rows::new()]);
-        let mut model =
-            Model { random: Random(seed), node, states, delayed_deltas: Vec::new(), retention: Retention::default() };
+        let mut model = Model {
+            random: Random(seed),
+            node,
+            states,
+            delayed_deltas: Vec::new(),
+            retention: Retention::default(),
+            uses_runs,
+        };
         for _ in 0..600 {
             match model.random.generate_below(100) {
                 0 => model.copy_node(),

@@ -190,11 +190,11 @@ fn large_merges_compress_their_rows() {
 
 #[test]
 fn open_rejects_unsupported_format() {
-    let version = 2u32.to_le_bytes();
+    let version = 3u32.to_le_bytes();
     let manifest = [version, crc32fast::hash(&version).to_le_bytes()].concat();
     let directory = tempdir().unwrap();
     fs::write(directory.path().join("manifest"), &manifest).unwrap();
     let error = open_engine(directory.path()).err().unwrap();
-    assert!(error.to_string().contains("format version 2"), "{error}");
+    assert!(error.to_string().contains("format version 3"), "{error}");
     assert_eq!(fs::read(directory.path().join("manifest")).unwrap(), manifest);
 }

@@ -12,17 +12,18 @@
 //! the zeros that follow that one here.
 
 use bytes::Bytes;
+use serde::{Deserialize, Serialize};
 
 use crate::KeyRange;
 use crate::key::PREFIX_LENGTH;
 
-const TAG_OFFSET: u8 = 0x40;
+pub(crate) const TAG_OFFSET: u8 = 0x40;
 const KIND_MASK: u8 = 3;
 const WRITER_FLAG: u8 = 4;
 const PADDING_SHIFT: u32 = 4;
 
 /// The tags of the rows that have history. All are below `0x40`.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct HistoryTags(u64);
 
 impl HistoryTags {
@@ -112,7 +113,7 @@ fn encode_prefix(row_key: &[u8], output: &mut Vec<u8>) {
 
 /// Replaces the content of `output`.
 #[inline]
-pub(super) fn encode_key(row_key: &[u8], kind: WriteKind, id: WriteId, output: &mut Vec<u8>) {
+pub(crate) fn encode_key(row_key: &[u8], kind: WriteKind, id: WriteId, output: &mut Vec<u8>) {
     encode_prefix(row_key, output);
     let mut trailer = ((output.len() - row_key.len()) as u8) << PADDING_SHIFT | kind as u8;
     output.extend_from_slice(&(!id.timestamp).to_be_bytes());

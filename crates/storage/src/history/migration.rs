@@ -9,6 +9,7 @@ use pandofs_types::ShardId;
 use super::key::{encode_key, get_history_range, get_live_range};
 use super::{HistoryTags, WriteId, WriteKind};
 use crate::layer::Layer;
+use crate::sealed::SealedChanges;
 use crate::{Engine, KeyRange, TableChanges};
 
 /// Exists while the copy is unfinished, and holds the key of the next row.
@@ -48,7 +49,7 @@ pub fn copy_rows_to_history(
         if !layer.is_empty() {
             layer.index_rows();
             let (layer, discarded) = (layer.get_view(&KeyRange::all()), &engine.get_discarded_ranges(shard));
-            engine.write_checkpoint(&[TableChanges { shard, layer, discarded }])?;
+            engine.write_checkpoint(&[TableChanges { shard, parts: vec![SealedChanges::Layer(layer)], discarded }])?;
         }
         has_history = true;
     }

@@ -7,6 +7,8 @@ use std::borrow::Cow;
 use std::io;
 use std::ops::Range;
 
+use bytes::Bytes;
+
 use crate::Change;
 use crate::lsm::compression::decompress_value;
 
@@ -29,6 +31,11 @@ impl<'a> StoredRow<'a> {
             Some(frame) if self.is_compressed => Ok(Some(Cow::Owned(decompress_value(frame)?))),
             value => Ok(value.map(Cow::Borrowed)),
         }
+    }
+
+    #[inline]
+    pub fn copy_value(self) -> io::Result<Option<Bytes>> {
+        Ok(self.unpack_value()?.map(|value| value.into_owned().into()))
     }
 }
 
@@ -103,6 +110,13 @@ impl EncodedRow {
         let suffix = offset..offset.checked_add(suffix_length)?;
         let end = suffix.end.checked_add(flags >> FLAG_BITS).filter(|&end| end <= buffer.len())?;
         Some(Self { shared_length, suffix, end, flags })
+    }
+
+    /// Turns `key`, which is that of the previous row of `buffer`, into that of this row.
+    #[inline]
+    pub fn restore_key(&self, buffer: &[u8], key: &mut Vec<u8>) {
+        key.truncate(self.shared_length);
+        key.extend_from_slice(&buffer[self.suffix.clone()]);
     }
 
     #[inline]

@@ -6,13 +6,14 @@ use std::ops::{ControlFlow, Range};
 
 use crate::lsm::block::{EncodedRow, StoredRow};
 use crate::lsm::compression::unpack_block;
+use crate::lsm::history_view::HistoryView;
 use crate::lsm::run::Run;
-use crate::{KeyHead, KeyRange};
+use crate::{Change, KeyHead, KeyRange};
 
 /// Each read of a cursor is twice as long as its previous one, up to this size or one block.
 const MAX_READ_BYTES: u64 = 256 << 10;
 
-struct Cursor<'a> {
+pub(crate) struct Cursor<'a> {
     run: &'a Run,
     /// A newer run has a lower age.
     age: usize,
@@ -25,13 +26,18 @@ struct Cursor<'a> {
     row: EncodedRow,
     key: Vec<u8>,
     head: KeyHead,
+    /// In a history view, the stored key from which `key` is derived.
+    row_key: Vec<u8>,
 }
 
 impl<'a> Cursor<'a> {
     /// A cursor at the first row from the start of `range` on, if there is one.
-    fn open(run: &'a Run, age: usize, range: &KeyRange) -> io::Result<Option<Box<Self>>> {
+    pub fn open(run: &'a Run, age: usize, range: &KeyRange) -> io::Result<Option<Box<Self>>> {
         let index = &run.summary.index;
-        let start = index.find_block(&range.start);
+        let start = match &run.history_view {
+            Some(view) => view.find_block(index, &range.start),
+            None => index.find_block(&range.start),
+        };
         let mut cursor = Box::new(Self {
             run,
             age,
@@ -42,6 +48,7 @@ impl<'a> Cursor<'a> {
             row: EncodedRow::default(),
             key: Vec::new(),
             head: KeyHead::default(),
+            row_key: Vec::new(),
         });
         let start_head = KeyHead::new(&range.start);
         while cursor.advance()? {
@@ -53,8 +60,12 @@ impl<'a> Cursor<'a> {
     }
 
     #[inline]
-    fn get_row(&self) -> StoredRow<'_> {
-        self.row.to_stored_row(&self.key, &self.block)
+    pub fn get_row(&self) -> StoredRow<'_> {
+        let mut row = self.row.to_stored_row(&self.key, &self.block);
+        if self.run.history_view.is_some() {
+            row.change = Change { key: &self.key, value: row.change.value.or(Some(&[])), is_new: true };
+        }
+        row
     }
 
     #[inline]
@@ -69,7 +80,39 @@ impl<'a> Cursor<'a> {
 
     /// Moves to the next row, and returns whether there is one.
     #[inline]
-    fn advance(&mut self) -> io::Result<bool> {
+    pub fn advance(&mut self) -> io::Result<bool> {
+        if let Some(view) = &self.run.history_view {
+            return self.advance_in_view(view);
+        } else if !self.parse_next_row()? {
+            return Ok(false);
+        }
+        self.row.restore_key(&self.block, &mut self.key);
+        self.head = KeyHead::new(&self.key);
+        Ok(true)
+    }
+
+    fn advance_in_view(&mut self, view: &HistoryView) -> io::Result<bool> {
+        while self.parse_next_row()? {
+            self.row.restore_key(&self.block, &mut self.row_key);
+            if view.tags.contains_key(&self.row_key) {
+                let kind = self.row.to_stored_row(&self.row_key, &self.block).change.get_kind();
+                view.encode_key(&self.row_key, kind, &mut self.key);
+                self.head = KeyHead::new(&self.key);
+                return Ok(true);
+            }
+            // The blocks that have only rows of this tag are skipped.
+            if let Some(tag) = self.row_key.first().filter(|_| self.row.end == self.block.len())
+                && let next = self.run.summary.index.find_block(&[tag + 1])
+                && next > self.remaining_blocks.start
+            {
+                (self.remaining_blocks.start, self.buffered_blocks) = (next, next..next);
+            }
+        }
+        Ok(false)
+    }
+
+    #[inline]
+    fn parse_next_row(&mut self) -> io::Result<bool> {
         let mut offset = self.row.end;
         if offset == self.block.len() {
             let Some(block_index) = self.remaining_blocks.next() else { return Ok(false) };
@@ -77,9 +120,6 @@ impl<'a> Cursor<'a> {
         }
         let row = EncodedRow::parse(&self.block, offset);
         self.row = row.ok_or_else(|| self.run.create_block_error(self.remaining_blocks.start - 1))?;
-        self.key.truncate(self.row.shared_length);
-        self.key.extend_from_slice(&self.block[self.row.suffix.clone()]);
-        self.head = KeyHead::new(&self.key);
         Ok(true)
     }
 

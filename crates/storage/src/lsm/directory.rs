@@ -25,12 +25,16 @@ use serde::{Deserialize, Serialize};
 
 use crate::lsm::checksum::{append_checksum, create_corruption_error, is_damage, verify_checksum};
 use crate::lsm::engine::LsmOptions;
+use crate::lsm::family::Family;
+use crate::lsm::history_view::HistoryView;
 use crate::lsm::run::Run;
 use crate::lsm::run_writer::NewRun;
-use crate::lsm::tables::{Family, Tables};
+use crate::lsm::tables::Tables;
 use crate::{DiscardedRanges, EngineReader, RETENTION_KEY, Retention};
 
-const VERSION: u32 = 1;
+const VERSION: u32 = 2;
+/// It lacks [`Manifest::history_views`].
+const FIRST_VERSION: u32 = 1;
 /// An empty file of release 0.1.0.
 const LOCK_NAME: &str = "lock";
 const MANIFEST_NAME: &str = "manifest";
@@ -41,6 +45,8 @@ const STAGING_NAME: &str = "manifest.new";
 struct Manifest {
     run_ids: BTreeMap<Family, Vec<RunId>>,
     discarded: BTreeMap<ShardId, DiscardedRanges>,
+    /// For the files that a history family shares with the family of their rows.
+    history_views: BTreeMap<RunId, HistoryView>,
 }
 
 /// It displays as the name of the file.
@@ -76,6 +82,18 @@ pub(crate) struct FileGuard {
 impl Drop for FileGuard {
     fn drop(&mut self) {
         self.disk.iter().for_each(|disk| remove_file(&**disk, &self.id.to_string()));
+    }
+}
+
+/// The files of a commit.
+#[derive(Default)]
+pub(crate) struct NewRuns(Vec<(Arc<Run>, FileGuard)>);
+
+impl NewRuns {
+    pub fn add_run(&mut self, NewRun { run, guard }: NewRun) -> Arc<Run> {
+        let run = Arc::new(run);
+        self.0.push((run.clone(), guard));
+        run
     }
 }
 
@@ -141,10 +159,15 @@ impl Directory {
         decode_manifest(&bytes)
     }
 
-    fn load_tables(&self, Manifest { run_ids, discarded }: Manifest, shards: &[ShardId]) -> io::Result<Tables> {
+    fn load_tables(&self, manifest: Manifest, shards: &[ShardId]) -> io::Result<Tables> {
+        let Manifest { run_ids, discarded, history_views } = manifest;
         let mut tables = Tables { discarded, ..Tables::default() };
         for (&family, ids) in &run_ids {
-            let load_run = |&id: &RunId| Run::load(id, self.disk.open_file(&id.to_string())?).map(Arc::new);
+            let load_run = |id: &RunId| {
+                let run = Run::load(*id, self.disk.open_file(&id.to_string())?)?;
+                let view = history_views.get(id).filter(|_| family.keys.has_history_tags());
+                Ok(Arc::new(view.and_then(|view| view.create_run(&run)).unwrap_or(run)))
+            };
             match ids.iter().map(load_run).collect() {
                 Err(error) if is_damage(&error) => self.mark_damaged(family.shard, &error)?,
                 runs => _ = tables.runs.insert(family, runs?),
@@ -194,23 +217,17 @@ impl Directory {
         Ok((self.disk.open_file(&id.to_string())?, FileGuard { id, disk: Some(self.disk.clone()) }))
     }
 
-    /// Atomically and durably applies `edit`, which receives the runs of `new_runs` in the same order. After an error,
+    /// Atomically and durably applies `edit`, which can add `new_runs`. After an error,
     /// readers see the previous state, and recovery sees either state.
-    pub fn commit(
-        &self,
-        new_runs: Vec<Option<NewRun>>,
-        edit: impl FnOnce(&mut Tables, Vec<Option<Arc<Run>>>),
-    ) -> io::Result<()> {
-        new_runs.iter().flatten().try_for_each(|new_run| new_run.run.file.sync_data())?;
-        let (runs, mut guards): (Vec<_>, Vec<_>) =
-            new_runs.into_iter().map(|each| each.map(|NewRun { run, guard }| (Arc::new(run), guard)).unzip()).unzip();
+    pub fn commit(&self, NewRuns(mut new_runs): NewRuns, edit: impl FnOnce(&mut Tables)) -> io::Result<()> {
+        new_runs.iter().try_for_each(|(run, _)| run.file.sync_data())?;
         let commit_guard = lock(&self.commit_lock);
         let mut tables = Tables::clone(&self.get_tables());
-        edit(&mut tables, runs.clone());
+        edit(&mut tables);
         tables.runs.retain(|_, runs| !runs.is_empty());
         self.replace_manifest(&tables)?;
         let live_ids: BTreeSet<_> = tables.iter_runs().map(|run| run.id).collect();
-        guards.iter_mut().flatten().filter(|guard| live_ids.contains(&guard.id)).for_each(|guard| guard.disk = None);
+        new_runs.iter_mut().filter(|(run, _)| live_ids.contains(&run.id)).for_each(|(_, guard)| guard.disk = None);
         self.disk.sync_directory()?;
         let previous = self.get_tables();
         let repaired = Vec::from_iter(previous.damaged.iter().filter(|(shard, _)| !tables.damaged.contains_key(shard)));
@@ -220,7 +237,9 @@ impl Directory {
         // A snapshot keeps reading a deleted run through its open file.
         let replaced_ids = previous.iter_runs().map(|run| &run.id).filter(|id| !live_ids.contains(id));
         let repaired_ids = repaired.iter().flat_map(|(_, families)| families.values().flatten());
-        replaced_ids.chain(repaired_ids).for_each(|id| remove_file(&*self.disk, &id.to_string()));
+        BTreeSet::from_iter(replaced_ids.chain(repaired_ids))
+            .iter()
+            .for_each(|id| remove_file(&*self.disk, &id.to_string()));
         Ok(())
     }
 
@@ -246,7 +265,8 @@ fn encode_manifest(tables: &Tables) -> Vec<u8> {
     let list_ids = |runs: &[Arc<Run>]| runs.iter().map(|run| run.id).collect();
     let run_ids = tables.runs.iter().map(|(&family, runs)| (family, list_ids(runs)));
     let run_ids = run_ids.chain(tables.damaged.values().flat_map(BTreeMap::clone)).collect();
-    let manifest = Manifest { run_ids, discarded: tables.discarded.clone() };
+    let history_views = tables.iter_runs().filter_map(|run| Some((run.id, run.history_view?))).collect();
+    let manifest = Manifest { run_ids, discarded: tables.discarded.clone(), history_views };
     let mut bytes = [&VERSION.to_le_bytes()[..], &encode(&manifest)].concat();
     append_checksum(&mut bytes, 0);
     bytes
@@ -257,9 +277,15 @@ fn decode_manifest(bytes: &[u8]) -> io::Result<Manifest> {
     let (version, body) = verify_checksum(bytes).and_then(<[u8]>::split_first_chunk).ok_or_else(corrupt)?;
     match u32::from_le_bytes(*version) {
         VERSION => decode(body).map_err(|_| corrupt()),
+        FIRST_VERSION => {
+            let (run_ids, discarded) = decode(body).map_err(|_| corrupt())?;
+            Ok(Manifest { run_ids, discarded, ..Manifest::default() })
+        }
         version => Err(io::Error::new(
             io::ErrorKind::Unsupported,
-            format!("the manifest has format version {version}, but this release supports only version {VERSION}"),
+            format!(
+                "the manifest has format version {version}, but this release supports only versions up to {VERSION}"
+            ),
         )),
     }
 }

@@ -35,7 +35,7 @@ impl PrefixHash {
     }
 }
 
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct Filter(Bytes);
 
 impl Filter {

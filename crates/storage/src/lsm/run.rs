@@ -17,11 +17,13 @@ use pandofs_runtime::disk::File;
 use serde::{Deserialize, Serialize};
 
 use crate::history::statistics::HistoryStatistics;
-use crate::lsm::block::{EncodedRow, count_shared_bytes};
+use crate::lsm::block::{EncodedRow, StoredRow, count_shared_bytes};
 use crate::lsm::checksum::{create_corruption_error, verify_checksum};
 use crate::lsm::compression::unpack_block;
+use crate::lsm::cursor::Cursor;
 use crate::lsm::directory::RunId;
 use crate::lsm::filter::Filter;
+use crate::lsm::history_view::HistoryView;
 use crate::{KeyHead, KeyRange};
 
 const FOOTER_BYTES: u64 = 8;
@@ -39,7 +41,7 @@ pub(crate) struct TagStatistics {
 }
 
 /// The end offset and the last key of each block.
-#[derive(Default, Serialize, Deserialize)]
+#[derive(Clone, Default, Serialize, Deserialize)]
 pub(crate) struct BlockIndex {
     heads: Vec<KeyHead>,
     /// The ends of the block in the file, and of its last key's tail in `tails`.
@@ -74,6 +76,20 @@ impl BlockIndex {
         self.get_starts(block_index).0
     }
 
+    /// The number of blocks whose last key satisfies `predicate`. They must precede all others.
+    pub fn count_blocks_while(&self, mut predicate: impl FnMut(&[u8]) -> bool) -> usize {
+        let (mut start, mut end) = (0, self.heads.len());
+        while start < end {
+            let middle = start.midpoint(end);
+            if predicate(&self.heads[middle].to_key(&self.tails[self.get_starts(middle).1..self.ends[middle].1])) {
+                start = middle + 1;
+            } else {
+                end = middle;
+            }
+        }
+        start
+    }
+
     /// The first block whose last key is at least `key`, or the block count.
     pub fn find_block(&self, key: &[u8]) -> usize {
         let head = KeyHead::new(key);
@@ -95,7 +111,7 @@ impl BlockIndex {
 }
 
 /// The part of a run that stays in memory.
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct Summary {
     pub index: BlockIndex,
     pub filter: Filter,
@@ -109,13 +125,15 @@ pub(crate) struct Run {
     pub id: RunId,
     pub file: Arc<dyn File>,
     pub summary: Summary,
+    /// Set if this run consists of the history of the file's rows.
+    pub history_view: Option<HistoryView>,
     /// Batches and checkpoints read keys in ascending order, so consecutive point reads often share a block.
     last_block: Mutex<Option<(usize, Vec<u8>)>>,
 }
 
 impl Run {
     pub fn new(id: RunId, file: Arc<dyn File>, summary: Summary) -> Self {
-        Self { id, file, summary, last_block: Mutex::default() }
+        Self { id, file, summary, history_view: None, last_block: Mutex::default() }
     }
 
     pub fn load(id: RunId, file: Arc<dyn File>) -> io::Result<Self> {
@@ -177,6 +195,11 @@ impl Run {
 
     /// `None` if the answer is in an older run, and `Some(None)` if the row is deleted.
     pub fn get(&self, key: &[u8]) -> io::Result<Option<Option<Bytes>>> {
+        if self.history_view.is_some() {
+            let cursor = Cursor::open(self, 0, &KeyRange { start: Bytes::copy_from_slice(key), end: None })?;
+            let row = cursor.as_ref().map(|cursor| cursor.get_row()).filter(|row| row.change.key == key);
+            return row.map(StoredRow::copy_value).transpose();
+        }
         let block_index = self.summary.index.find_block(key);
         if block_index == self.summary.index.get_block_count() {
             return Ok(None);
@@ -190,7 +213,7 @@ impl Run {
         let Some(row) = search_block(rows, key).ok_or_else(|| self.create_block_error(block_index))? else {
             return Ok(None);
         };
-        Ok(Some(row.to_stored_row(key, rows).unpack_value()?.map(|value| value.into_owned().into())))
+        row.to_stored_row(key, rows).copy_value().map(Some)
     }
 }
 

@@ -6,32 +6,14 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use pandofs_types::ShardId;
-use serde::{Deserialize, Serialize};
 
 use crate::lsm::cursor::visit_rows;
 use crate::lsm::directory::RunId;
+use crate::lsm::family::Family;
 use crate::lsm::filter::PrefixHash;
+use crate::lsm::history_view::HistoryView;
 use crate::lsm::run::Run;
-use crate::{DiscardedRanges, EngineReader, HistoryKey, KeyHead, KeyRange, RowVisitor};
-
-/// The rows of one table whose keys have the same first four bits. Each family has its own runs, so the garbage of one
-/// kind of row is removed without rewriting the other kinds.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub(crate) struct Family {
-    pub shard: ShardId,
-    index: u8,
-}
-
-impl Family {
-    #[inline]
-    pub fn new(shard: ShardId, key: &[u8]) -> Self {
-        Self { shard, index: key.first().map_or(0, |tag| tag >> 4) }
-    }
-
-    pub fn has_history_tags(self) -> bool {
-        HistoryKey::has_history_tag(&[self.index << 4])
-    }
-}
+use crate::{DiscardedRanges, EngineReader, KeyHead, KeyRange, RowVisitor};
 
 #[derive(Clone, Default)]
 pub(crate) struct Tables {
@@ -63,14 +45,23 @@ impl Tables {
 }
 
 /// Those of `runs` that can have a key with `prefix`, or all of them.
-fn select_runs(runs: &[Arc<Run>], prefix: Option<u128>) -> impl Iterator<Item = &Run> {
+pub(crate) fn select_runs<'a>(
+    runs: impl Iterator<Item = &'a Run>,
+    prefix: Option<u128>,
+) -> impl Iterator<Item = &'a Run> {
     let hash = prefix.map(PrefixHash::new);
-    runs.iter().map(Arc::as_ref).filter(move |run| hash.is_none_or(|hash| run.summary.filter.may_contain(hash)))
+    runs.filter(move |run| {
+        let hash = if run.history_view.is_some() { prefix.map(HistoryView::hash_prefix) } else { hash };
+        hash.is_none_or(|hash| run.summary.filter.may_contain(hash))
+    })
 }
 
 impl EngineReader for Tables {
     fn get(&self, shard: ShardId, key: &[u8]) -> io::Result<Option<Bytes>> {
-        for run in select_runs(self.get_runs(Family::new(shard, key)), Some(KeyHead::new(key).get_prefix())) {
+        for run in select_runs(
+            self.get_runs(Family::new(shard, key)).iter().map(Arc::as_ref),
+            Some(KeyHead::new(key).get_prefix()),
+        ) {
             if let Some(value) = run.get(key)? {
                 return Ok(value);
             }
@@ -81,7 +72,7 @@ impl EngineReader for Tables {
     fn scan(&self, shard: ShardId, range: &KeyRange, visitor: &mut RowVisitor) -> io::Result<()> {
         let last_family = Family::new(shard, range.end.as_deref().unwrap_or(&[u8::MAX]));
         for (_, runs) in self.runs.range(Family::new(shard, &range.start)..=last_family) {
-            let runs = select_runs(runs, range.get_common_prefix());
+            let runs = select_runs(runs.iter().map(Arc::as_ref), range.get_common_prefix());
             if visit_rows(runs, range, |row| Ok(visitor(row.change.key, row.unpack_value()?.as_deref())))?.is_break() {
                 break;
             }

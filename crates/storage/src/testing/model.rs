@@ -13,7 +13,8 @@ use proptest::test_runner::{Config, RngAlgorithm, TestRng, TestRunner};
 
 use super::TestRuntime;
 use crate::{
-    Database, DiscardedRanges, Engine, EngineReader, KeyRange, RowVisitor, ScanLimit, TableChanges, TableSnapshot,
+    Database, DiscardedRanges, Engine, EngineReader, HistoryTags, KeyRange, PreparedRun, RowVisitor, ScanLimit,
+    TableChanges, TableReader, TableSnapshot, WriteId, WriteKind,
 };
 
 const SHARDS: [ShardId; 2] = [ShardId(0), ShardId(u16::MAX)];
@@ -54,6 +55,13 @@ enum Operation {
         first_key: u8,
         key_count: u8,
         delta: u8,
+    },
+    /// Installs the puts and deletions of consecutive keys as a run.
+    InstallRun(Vec<(u8, u8, Option<u8>, bool)>),
+    /// Replaces or drops one of the table's readers.
+    SetReader {
+        index: usize,
+        is_present: bool,
     },
     Clear,
     Scan(KeyRange, ScanLimit),
@@ -130,6 +138,8 @@ fn generate_operation() -> impl Strategy<Value = Operation> {
     prop_oneof![
         30 => write,
         10 => (key(), key(), 0..4u8).prop_map(|(first_key, key_count, delta)| Operation::AddDeltas { first_key, key_count, delta }),
+        8 => prop::collection::vec((key(), key(), value(), any::<bool>()), 0..4).prop_map(Operation::InstallRun),
+        16 => (0..2usize, any::<bool>()).prop_map(|(index, is_present)| Operation::SetReader { index, is_present }),
         1 => Just(Operation::Clear),
         2 => discarded_range.prop_map(Operation::DiscardRange),
         30 => (range(), limit()).prop_map(|(range, limit)| Operation::Scan(range, limit)),
@@ -187,6 +197,7 @@ struct Process {
     database: Rc<Database>,
     checkpoint: Option<Checkpoint>,
     snapshots: [Option<(TableSnapshot, KeyRange, ModelTable)>; 2],
+    readers: [[Option<(TableReader, Rows)>; 2]; 2],
     current: [ModelTable; 2],
     durable: [ModelTable; 2],
 }
@@ -206,7 +217,16 @@ impl Process {
         let runtime = TestRuntime::new();
         let engine = Arc::new(FaultyEngine { inner, outcome: Mutex::default() });
         let database = Database::new(runtime.clone(), engine.clone());
-        Self { runtime, engine, database, checkpoint: None, snapshots: [None, None], current: durable.clone(), durable }
+        Self {
+            runtime,
+            engine,
+            database,
+            checkpoint: None,
+            snapshots: [None, None],
+            readers: Default::default(),
+            current: durable.clone(),
+            durable,
+        }
     }
 
     fn crash(self) -> [ModelTable; 2] {
@@ -219,6 +239,7 @@ impl Process {
         table.set_delta_combiner(combine_deltas);
         let ModelTable { rows, discarded } = &mut self.current[table_index];
         let snapshot = &mut self.snapshots[table_index];
+        let readers = &mut self.readers[table_index];
         match *operation {
             Operation::Write { first_key, key_count, value, prefers_insert } => {
                 for key in (first_key..KEY_COUNT.min(first_key + key_count)).map(build_key) {
@@ -238,6 +259,25 @@ impl Process {
                     rows.extend(value.map(|value| (key, value)));
                 }
             }
+            Operation::InstallRun(ref batches) => {
+                let mut writes = Vec::new();
+                for &(first_key, key_count, value, prefers_insert) in batches {
+                    for key in (first_key..KEY_COUNT.min(first_key + key_count)).map(build_key) {
+                        let is_absent =
+                            rows.remove(&key).is_none() && !discarded.iter().any(|range| range.contains(&key));
+                        let put = if is_absent && prefers_insert { WriteKind::Insert } else { WriteKind::Put };
+                        let (kind, value) = (value.map_or(WriteKind::Delete, |_| put), value.map(build_value));
+                        rows.extend(value.clone().map(|value| (key.clone(), value)));
+                        writes.push((key, kind, value.unwrap_or_default()));
+                    }
+                }
+                let writes = writes.iter().map(|(key, kind, value)| (&key[..], *kind, &value[..]));
+                let bytes = PreparedRun::build(writes, HistoryTags::default()).to_bytes();
+                table.install_run(&PreparedRun::from_bytes(bytes).unwrap(), WriteId::default());
+            }
+            Operation::SetReader { index, is_present } => {
+                readers[index] = is_present.then(|| (table.create_reader(), rows.clone()));
+            }
             Operation::Clear => {
                 table.clear();
                 rows.clear();
@@ -245,6 +285,9 @@ impl Process {
             }
             Operation::Scan(ref range, limit) => {
                 assert_eq!(table.scan(range, limit), scan_model(rows, range, limit));
+                for (reader, rows) in readers.iter().flatten() {
+                    assert_eq!(reader.scan(range, limit), scan_model(rows, range, limit));
+                }
                 if let Some((snapshot, snapshot_range, ModelTable { rows, .. })) = snapshot {
                     assert_eq!(snapshot.scan(range, limit), scan_model(rows, &range.intersect(snapshot_range), limit));
                 }
@@ -256,6 +299,9 @@ impl Process {
             Operation::GetAll => {
                 for key in (0..KEY_COUNT).map(build_key) {
                     assert_eq!(table.get(&key).as_ref(), rows.get(&key));
+                    for (reader, rows) in readers.iter().flatten() {
+                        assert_eq!(reader.get(&key).as_ref(), rows.get(&key));
+                    }
                     if let Some((snapshot, range, ModelTable { rows, .. })) = snapshot {
                         assert_eq!(snapshot.get(&key).as_ref(), rows.get(&key).filter(|_| range.contains(&key)));
                     }

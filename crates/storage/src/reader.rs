@@ -1,0 +1,39 @@
+//! Snapshots of a whole table for other threads.
+
+use std::ops::ControlFlow;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use pandofs_types::ShardId;
+
+use crate::scan::collect_rows;
+use crate::sealed::{LowerRows, Sealed};
+use crate::{DiscardedRanges, EngineReader, KeyRange, ScanLimit};
+
+/// The rows that a table had at [`crate::Table::create_reader`]. Reads are fastest in ascending key order, and panic if the
+/// engine fails.
+#[derive(Clone)]
+pub struct TableReader {
+    pub(crate) shard: ShardId,
+    pub(crate) discarded: Arc<DiscardedRanges>,
+    pub(crate) sealed: Vec<Sealed>,
+    pub(crate) engine: Arc<dyn EngineReader>,
+}
+
+impl TableReader {
+    pub fn get(&self, key: &[u8]) -> Option<Bytes> {
+        if self.discarded.contains(key) { None } else { self.get_lower_rows().get(key) }
+    }
+
+    /// The first rows of `range`, in ascending key order.
+    pub fn scan(&self, range: &KeyRange, limit: ScanLimit) -> Vec<(Bytes, Bytes)> {
+        let (parts, lower) = (self.discarded.list_remaining_parts(range), self.get_lower_rows());
+        collect_rows(limit, |visitor| -> ControlFlow<()> {
+            parts.iter().try_for_each(|part| lower.visit_rows(part, visitor))
+        })
+    }
+
+    pub(crate) fn get_lower_rows(&self) -> LowerRows<'_> {
+        LowerRows { shard: self.shard, sealed: &self.sealed, engine: &*self.engine }
+    }
+}

@@ -22,8 +22,6 @@ clear error without effect. The rows are those of the first three tables of the 
 | A lease outlasts a mount that is stopped by a signal | A watchdog process expires the attributes. |
 | A write in a private directory is public after a restored move | [Merges report undone moves](private-directories.md). |
 | Zeroed bytes and lost stores of mappings | [No page has data where the kernel can zero it](zeroed-pages.md). Two timeouts implied success. After an objection, they fail the next save. |
-| Old bytes or `EPERM` beside more than four mounts, or after a merge | [Each watcher is awaited](refreshes.md). |
-| An untraceable `RWF_APPEND` overwrites an append | It fails with `EINTR`. |
 
 ### No fix is possible
 
@@ -35,6 +33,7 @@ clear error without effect. The rows are those of the first three tables of the 
 | `fstat`, mappings and `sendfile` of a reader beside a writer or a running program of its mount | One kernel inode has one size and one page cache. `sendfile` was not probed. |
 | Zeros in a read beside a truncation | ext4 gave them in 564 of 1,000 rounds. |
 | The offset after an append, beside another mount's unsaved append | The kernel computes it before any request, and [three attempts](bugs/open-files/append-offset-misses-other-mount.md) failed. |
+| A removed FIFO shows old attributes | The kernel sends no request when it opens one. [`ESTALE` was built](working-directories.md#limits), and broke `fchmod` of an open FIFO. |
 | A conflict copy has an overwritten version | [`rm f` is also how a user keeps the copy](bugs/merges/overwritten-version-remains.md). |
 
 Three further rows were accepted earlier, and only their new cases were reviewed: the rescued scratch file, the revoked certificate and the restored shard.
@@ -51,6 +50,13 @@ Three further rows were accepted earlier, and only their new cases were reviewed
 
 `getcwd` is wrong for about 0.4 s after another mount's move. Its case is unchanged and passes, and the design lets no rename wait for it.
 [An exact rule](working-directories.md#options) for running mounts is known, and was not built.
+
+### Still open
+
+| Bug | State |
+|---|---|
+| Old bytes or `EPERM` beside more than four mounts, after a merge, or under a new leader | A fix exists: wait for each mount that has the file open. |
+| An untraceable `RWF_APPEND` overwrites an append | A fix exists: fail the write. |
 
 ## Replaced tests
 

@@ -219,8 +219,11 @@ impl Fetcher {
                 let Some(first_undecided) = plan.points.first_undecided else {
                     return Attempt::Completed { through: plan.through };
                 };
-                drop(slot);
-                self.leader.runtime.sleep(POINT_POLL_INTERVAL).await;
+                // Only an attempt that completes nothing waits for the next point. Any other wait adds to the lag.
+                if first_undecided <= first_timestamp {
+                    drop(slot);
+                    self.leader.runtime.sleep(POINT_POLL_INTERVAL).await;
+                }
                 Attempt::Completed { through: plan.through.min(first_undecided - 1) }
             }
         }

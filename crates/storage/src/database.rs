@@ -45,6 +45,11 @@ impl Database {
         self.context.dirty_bytes.get()
     }
 
+    /// Whether a checkpoint that starts now would write rows of [`Table::insert_transient`].
+    pub fn has_transient_rows(&self) -> bool {
+        self.tables.borrow().values().any(Table::has_transient_rows)
+    }
+
     /// Whether the next checkpoint has a retention with which the engine would free much of a table's history.
     pub fn has_history_garbage(&self) -> bool {
         self.context.has_history_garbage.get()

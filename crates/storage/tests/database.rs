@@ -90,6 +90,29 @@ fn short_lived_row_never_reaches_engine() {
 }
 
 #[test]
+fn transient_row_is_stored_only_for_a_checkpoint_or_a_snapshot() {
+    let fixture = Fixture::new();
+    let insert_row = |key: &str| fixture.table.insert_transient(key.as_bytes(), "value".into());
+    insert_row("cleared");
+    fixture.table.clear();
+    let dirty_bytes = fixture.database.get_dirty_bytes();
+    ["checkpointed", "deleted", "in snapshot"].into_iter().for_each(insert_row);
+    fixture.table.delete_transient(b"deleted");
+    assert_eq!(fixture.database.get_dirty_bytes(), dirty_bytes);
+
+    let range = KeyRange::with_prefix("in");
+    assert_eq!(fixture.table.create_snapshot(&range).scan(&range, ScanLimit::UNLIMITED).len(), 1);
+    fixture.table.delete_transient(b"in snapshot");
+    assert!(fixture.database.has_transient_rows());
+    fixture.write_checkpoint().unwrap();
+    assert!(!fixture.database.has_transient_rows());
+    assert_eq!(fixture.engine.get(SHARD, b"checkpointed").unwrap().unwrap(), "value");
+
+    fixture.table.delete_transient(b"checkpointed");
+    assert_eq!(fixture.table.scan(&KeyRange::all(), ScanLimit::UNLIMITED), []);
+}
+
+#[test]
 fn discarded_rows_are_neither_read_nor_written() {
     let fixture = Fixture::new();
     (0..1000u32).for_each(|index| fixture.table.put(index.to_be_bytes(), "value"));

@@ -139,7 +139,7 @@ impl Consensus {
     /// Whether the next checkpoint is due before the previous one has ended. Work that no client awaits should pause, so
     /// that [`Self::wait_for_capacity`] delays no call.
     pub fn is_checkpoint_overdue(&self) -> bool {
-        self.node.borrow().database.get_dirty_bytes() as u64 >= self.options.checkpoint_dirty_bytes
+        self.node.borrow().is_checkpoint_overdue()
     }
 
     /// Waits until no checkpoint is overdue.

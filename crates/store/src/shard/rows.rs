@@ -10,7 +10,7 @@
 //! | `F5` timestamp / 2^30 | [`Volume`] |
 //! | `F6` client, slot | the last request's sequence and reply |
 //! | `F7`, on the topology shard | [`MergeState`] |
-//! | `F8` part index | the encoded `Command::Stage` or `Command::StageLocks` |
+//! | `F8` part index | the encoded `Command::Stage` or `Command::StageLocks`; stored only if a checkpoint or snapshot precedes the commit |
 //! | `F9` | the commit timestamps of all shards (see `rollback`) |
 //! | `FA` | the session bound (see `session`) |
 //! | `FB` | the gaps between the commits of different terms (see `rollback`) |

@@ -34,6 +34,7 @@ mod snapshot_usage;
 mod status;
 mod survival;
 mod tree;
+mod upload_budget;
 mod wan_protocol;
 mod window;
 

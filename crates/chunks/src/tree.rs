@@ -17,6 +17,7 @@ use crate::chunk::ChunkId;
 use crate::manifest::{Entry, encode_page, split_root};
 use crate::protocol::PutMessage;
 use crate::single_flight::TaskHandle;
+use crate::upload_budget::UploadBudget;
 use crate::{ChunkClient, ChunkError};
 
 /// The children of one page that are rewritten at a time.
@@ -95,7 +96,7 @@ impl<'a> TreeWriter<'a> {
 
     /// Starts to store `data`. [`Self::update_root`] waits for it.
     pub async fn write_chunk(&self, data: &[u8]) -> ChunkId {
-        self.client.wait_for_upload_capacity().await;
+        self.client.wait_for_budget(UploadBudget::has_room_for_page).await;
         let chunk = ChunkId::compute(data);
         let epochs = self.client.get_epochs();
         let message = PutMessage::new(chunk, data, epochs.added, epochs.placement);

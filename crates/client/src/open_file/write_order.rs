@@ -188,6 +188,9 @@ impl Client {
                 return Err(error);
             }
             required.iter().for_each(|buffer| buffer.start_probe());
+            if members.iter().any(|buffer| barrier.get_target().is_none_or(|target| target.id != buffer.id)) {
+                self.shared.chunks.shorten_upload_queue();
+            }
             let is_busy = !is_saved && table.transaction_slot.borrow().strong_count() > 0
                 || members.iter().any(|buffer| buffer.is_committing.get());
             if members.is_empty() || is_busy {

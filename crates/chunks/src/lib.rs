@@ -14,6 +14,7 @@ mod chunk;
 mod client;
 mod collector;
 mod comparison;
+mod compression;
 mod editor;
 mod error;
 mod fence;

@@ -8,6 +8,7 @@ use std::ops::{Range, RangeInclusive};
 use std::time::Duration;
 
 use bytes::Bytes;
+use pandofs_runtime::SharedRuntime;
 use pandofs_runtime::codec::{decode, encode};
 use pandofs_runtime::disk::DiskUsage;
 use pandofs_transport::{SiteId, SiteMap};
@@ -15,6 +16,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use crate::chunk::{ChunkId, Fingerprint, MAX_CHUNK_BYTES};
+use crate::compression::compress_if_useful;
 use crate::manifest::{Entry, MAX_PAGE_ENTRY_COUNT};
 use crate::wan_protocol::{WanReply, WanRequest};
 use crate::{ChunkEpochs, ChunkError, ChunkStatus, LinkStatus, Priority};
@@ -38,6 +40,8 @@ pub enum Request {
     /// `epoch`.
     Put {
         chunks: Vec<ChunkId>,
+        /// That of each chunk in the body, where it can be compressed.
+        stored_lengths: Vec<u32>,
         epoch: u64,
         placement_epoch: u64,
     },
@@ -275,9 +279,9 @@ pub fn is_valid_batch(chunks: &[ChunkId]) -> bool {
         && chunks.iter().map(ChunkId::get_length).sum::<usize>() <= MAX_BATCH_BYTES
 }
 
-/// Removes the bytes of `chunk` from the front of `body`, without verifying them.
-pub fn take_chunk_bytes(body: &mut Bytes, chunk: &ChunkId) -> Option<Bytes> {
-    (body.len() >= chunk.get_length()).then(|| body.split_to(chunk.get_length()))
+/// Removes `length` bytes from the front of `body`.
+pub fn take_bytes(body: &mut Bytes, length: u32) -> Option<Bytes> {
+    (body.len() >= length as usize).then(|| body.split_to(length as usize))
 }
 
 /// The header and the body, or `None` if `payload` is malformed or of another version.
@@ -299,20 +303,30 @@ pub struct PutMessage {
     pub epoch: u64,
     pub placement_epoch: u64,
     pub payload: Bytes,
+    stored_length: usize,
 }
 
 impl PutMessage {
-    pub fn new(chunk: ChunkId, data: &[u8], epoch: u64, placement_epoch: u64) -> Self {
-        let payload = encode_message(&Request::Put { chunks: vec![chunk], epoch, placement_epoch }, &[data]);
-        Self { chunk, epoch, placement_epoch, payload }
+    /// `stored` is either form of the chunk.
+    pub fn new(chunk: ChunkId, stored: &[u8], epoch: u64, placement_epoch: u64) -> Self {
+        let payload = encode_message(&create_put_request(chunk, stored.len(), epoch, placement_epoch), &[stored]);
+        Self { chunk, epoch, placement_epoch, payload, stored_length: stored.len() }
     }
 
     /// Like [`Self::new`] without a copy. The chunk is what follows the first [`PUT_HEADER_BYTES`] of `buffer`.
     pub fn from_buffer(mut buffer: Vec<u8>, epoch: u64, placement_epoch: u64) -> Self {
-        let header = Self::new(ChunkId::compute(&buffer[PUT_HEADER_BYTES..]), &[], epoch, placement_epoch);
-        let start = PUT_HEADER_BYTES - header.payload.len();
-        buffer[start..PUT_HEADER_BYTES].copy_from_slice(&header.payload);
-        Self { payload: Bytes::from(buffer).slice(start..), ..header }
+        let chunk = ChunkId::compute(&buffer[PUT_HEADER_BYTES..]);
+        let header = encode_message(&create_put_request(chunk, chunk.get_length(), epoch, placement_epoch), &[]);
+        let start = PUT_HEADER_BYTES - header.len();
+        buffer[start..PUT_HEADER_BYTES].copy_from_slice(&header);
+        let payload = Bytes::from(buffer).slice(start..);
+        Self { chunk, epoch, placement_epoch, payload, stored_length: chunk.get_length() }
+    }
+
+    /// The same request with a compressed body, if that is useful. The body of `self` must be plain.
+    pub async fn compress_body(&self, runtime: &SharedRuntime) -> Option<Self> {
+        let compressed = compress_if_useful(runtime, &self.get_data()).await?;
+        Some(Self::new(self.chunk, &compressed, self.epoch, self.placement_epoch))
     }
 
     /// The payload for `placement_epoch`. It is a copy only if the message has another epoch.
@@ -327,7 +341,12 @@ impl PutMessage {
         ChunkEpochs::new(self.epoch, self.placement_epoch)
     }
 
+    /// The body.
     pub fn get_data(&self) -> Bytes {
-        self.payload.slice(self.payload.len() - self.chunk.get_length()..)
+        self.payload.slice(self.payload.len() - self.stored_length..)
     }
+}
+
+fn create_put_request(chunk: ChunkId, stored_length: usize, epoch: u64, placement_epoch: u64) -> Request {
+    Request::Put { chunks: vec![chunk], stored_lengths: vec![stored_length as u32], epoch, placement_epoch }
 }

@@ -23,8 +23,10 @@ impl Replicas {
         select_write_nodes(&self.membership, self.site, chunk, |node| !self.rpc.check_overdue(node))
     }
 
-    /// Returns once the chunk is durable on two nodes of this site.
+    /// Returns once the chunk is durable on two nodes of this site. The body of `message` must be plain.
     pub async fn write_chunk(self: &Rc<Self>, message: &PutMessage) -> Result<(), ChunkError> {
+        let compressed = message.compress_body(&self.runtime).await;
+        let message = compressed.as_ref().unwrap_or(message);
         let select_nodes = |failed_nodes: &[NodeId]| {
             let is_available = |node| !failed_nodes.contains(&node) && !self.rpc.check_overdue(node);
             select_write_nodes(&self.membership, self.site, &message.chunk, is_available)

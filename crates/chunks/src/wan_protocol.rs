@@ -19,8 +19,8 @@ pub type ChunkRange = (ChunkId, Range<usize>);
 #[derive(Debug, Serialize, Deserialize)]
 pub enum WanRequest {
     /// Reads `ranges` from any replica at the receiver's site, and replies no earlier than at `reply_time` of the
-    /// receiver's monotonic clock.
-    ReadPiece { ranges: Vec<ChunkRange>, reply_time: Option<Duration> },
+    /// receiver's monotonic clock. The reply is cut off at about `byte_limit` bytes.
+    ReadPiece { ranges: Vec<ChunkRange>, byte_limit: u32, reply_time: Option<Duration> },
     /// Asks whether the receiver's site holds `chunk`.
     Locate { chunk: ChunkId },
     /// Asks whether the receiver can read `chunk` through its relay at `site`.
@@ -54,9 +54,12 @@ pub enum WanReply {
     NotHeld {
         candidate_indexes: Vec<u16>,
     },
-    /// The body is the concatenation of the ranges that are present, without proofs.
+    /// The body is the concatenation of a part of each range that is present, without proofs.
     Piece {
         are_present: Vec<bool>,
+        /// For each part, how many bytes from the start of its range it has, and its length in the body, where it can be compressed.
+        /// Empty if all parts are whole and plain.
+        part_lengths: Vec<(u32, u32)>,
         /// When the request arrived, by the sender's monotonic clock.
         arrival_time: Duration,
         /// How long the finished reply has waited for its time.

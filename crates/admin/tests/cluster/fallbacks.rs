@@ -11,6 +11,7 @@ use pandofs_client::{AttributeChanges, Client, Credentials, FileKind, Inode, Ope
 use pandofs_fsck::check_cluster;
 use pandofs_progress::retire_sites;
 use pandofs_protocol::{Call, HistoryQuery, HistoryRecord, Reply, Request, Response, XattrMode};
+use pandofs_runtime::hash::mix_bits;
 use pandofs_transport::{Service, SiteId};
 
 use crate::fixture::{AUSTIN, Fixture, MUNICH, list_names, open_path, rename_path, run_test, run_test_with_sites};
@@ -40,8 +41,12 @@ const UPDATES: [&str; 16] = [
     "mkdir d/new; write d/new/f; rm d/sub/f; mv d/new d/sub; mv d e; mkdir d/sub; write d/sub/f",
 ];
 
+/// A line with `label`, and then incompressible bytes.
 pub fn generate_content(label: impl std::fmt::Display) -> Bytes {
-    format!("{label:>15}\n").repeat(1000).into()
+    let line = format!("{label:>15}\n");
+    let seed = line.bytes().fold(0, |seed, byte| mix_bits(seed + u64::from(byte)) >> 1);
+    let words = (0..).flat_map(|index| mix_bits(seed + index).to_be_bytes());
+    line.bytes().chain(words).take(line.len() * 1000).collect()
 }
 
 pub async fn run_script(fixture: &Fixture, client: &Client, root: &str, script: &str) {

@@ -4,7 +4,7 @@
 //! |---|---|
 //! | 0 | the format version |
 //! | 1 | the position up to which the segments are indexed |
-//! | 2, chunk id | the position of the chunk's record, and the last epoch in which the chunk was used |
+//! | 2, chunk id | the position of the chunk's record, the last epoch in which the chunk was used, and its stored length if it is compressed |
 //! | 3, chunk id, height | an epoch; the site holds this subtree, and no sweep up to that epoch frees any of it |
 //! | 4, node index, position | a chunk id; that node should hold the chunk too, and has failed to confirm it |
 //! | 5, segment | [`SegmentUsage`] |
@@ -25,7 +25,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use pandofs_runtime::codec::{decode, encode};
+use pandofs_runtime::codec::{decode, decode_prefix, encode};
 use pandofs_runtime::{LocalBoxFuture, SharedRuntime};
 use pandofs_storage::{Database, KeyRange, ScanLimit, Table};
 use pandofs_transport::{NodeId, ShardId, SiteMap};
@@ -33,7 +33,8 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tokio::sync::{Mutex, Notify};
 
-use super::segment::{Position, get_record_bytes};
+use super::record::RecordLocation;
+use super::segment::Position;
 use crate::chunk::{ChunkId, Fingerprint};
 use crate::protocol::{MAX_BATCH_LENGTH, Subtree};
 
@@ -52,10 +53,30 @@ const MAP_KEY: [u8; 1] = [10];
 /// Bounds the rows in memory, and the segment bytes that recovery reads.
 const CHECKPOINT_INTERVAL: Duration = Duration::from_secs(5);
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct RecordRow {
     pub position: Position,
     pub epoch: u64,
+    compressed_length: Option<u32>,
+}
+
+impl RecordRow {
+    pub fn to_location(self, chunk: ChunkId) -> RecordLocation {
+        RecordLocation { chunk, position: self.position, stored_length: self.compressed_length.unwrap_or(chunk.length) }
+    }
+
+    fn encode(self) -> Bytes {
+        match self.compressed_length {
+            Some(length) => encode(&(self.position, self.epoch, length)),
+            None => encode(&(self.position, self.epoch)),
+        }
+    }
+
+    fn decode(value: &[u8]) -> Option<Self> {
+        let (position, epoch) = decode_prefix(value)?;
+        let compressed_length = decode_prefix(value).map(|(_, _, length): (Position, u64, u32)| length);
+        Some(Self { position, epoch, compressed_length })
+    }
 }
 
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
@@ -185,37 +206,43 @@ impl Index {
     }
 
     pub fn find_record(&self, chunk: &ChunkId) -> Option<RecordRow> {
-        self.get_row(&encode_record_key(chunk))
+        RecordRow::decode(&self.table.get(&encode_record_key(chunk))?)
+    }
+
+    pub fn find_location(&self, chunk: ChunkId) -> Option<RecordLocation> {
+        Some(self.find_record(&chunk)?.to_location(chunk))
     }
 
     /// Stamps the record of `chunk` with this node's epoch, and returns its previous one.
     pub fn retain_record(&self, chunk: &ChunkId) -> Option<u64> {
         let (row, epoch) = (self.find_record(chunk)?, self.get_epoch());
         if row.epoch < epoch {
-            self.put_row(&encode_record_key(chunk), &RecordRow { epoch, ..row });
+            self.table.put(encode_record_key(chunk), RecordRow { epoch, ..row }.encode());
+            self.changed.notify_one();
         }
         Some(row.epoch)
     }
 
     /// Adds durable records of one segment, which follow all indexed ones. Their chunks are distinct, and have no record.
-    pub fn add_records(&self, records: &[(ChunkId, Position)], epoch: u64) {
-        let Some((last_chunk, last_position)) = records.last() else { return };
-        for &(ref chunk, position) in records {
-            self.table.insert(encode_record_key(chunk), encode(&RecordRow { position, epoch }));
+    pub fn add_records(&self, records: &[RecordLocation], epoch: u64) {
+        let Some(last) = records.last() else { return };
+        for &RecordLocation { chunk, position, stored_length } in records {
+            let compressed_length = (stored_length < chunk.length).then_some(stored_length);
+            self.table.insert(encode_record_key(&chunk), RecordRow { position, epoch, compressed_length }.encode());
             self.table.insert(encode_position_key(position), chunk.to_bytes());
         }
-        let byte_count: u64 = records.iter().map(|(chunk, _)| get_record_bytes(chunk)).sum();
-        self.update_segment(last_position.segment, |usage| {
+        let byte_count: u64 = records.iter().map(RecordLocation::get_byte_count).sum();
+        self.update_segment(last.position.segment, |usage| {
             usage.written_bytes += byte_count;
             usage.live_bytes += byte_count;
         });
-        self.put_row(&END_KEY, &last_position.skip_record(last_chunk));
+        self.put_row(&END_KEY, &last.get_end());
     }
 
     /// Accounts for a record that follows all indexed ones, and that nothing refers to.
-    pub fn add_dead_record(&self, chunk: &ChunkId, position: Position) {
-        self.update_segment(position.segment, |usage| usage.written_bytes += get_record_bytes(chunk));
-        self.put_row(&END_KEY, &position.skip_record(chunk));
+    pub fn add_dead_record(&self, location: RecordLocation) {
+        self.update_segment(location.position.segment, |usage| usage.written_bytes += location.get_byte_count());
+        self.put_row(&END_KEY, &location.get_end());
     }
 
     /// Returns whether `chunk` had a record.
@@ -229,7 +256,7 @@ impl Index {
         for (chunk, row) in records {
             self.delete_row(&encode_record_key(chunk));
             self.delete_row(&encode_position_key(row.position));
-            *freed_bytes.entry(row.position.segment).or_default() += get_record_bytes(chunk);
+            *freed_bytes.entry(row.position.segment).or_default() += row.to_location(*chunk).get_byte_count();
         }
         for (segment, byte_count) in freed_bytes {
             self.update_segment(segment, |usage| usage.live_bytes -= byte_count);
@@ -238,13 +265,19 @@ impl Index {
 
     /// The next batch of a cursor from [`Cursor::for_records`].
     pub fn scan_records(&self, cursor: &mut Cursor) -> Option<Vec<(ChunkId, RecordRow)>> {
-        let decode_row = |(key, value): &(Bytes, Bytes)| Some((ChunkId::from_bytes(&key[1..])?, decode(value).ok()?));
+        let decode_row =
+            |(key, value): &(Bytes, Bytes)| Some((ChunkId::from_bytes(&key[1..])?, RecordRow::decode(value)?));
         Some(self.scan_rows(cursor)?.iter().filter_map(decode_row).collect())
     }
 
     /// The first batch of live records within `positions`.
     pub fn list_records(&self, positions: Range<Position>) -> Vec<(ChunkId, Position)> {
         self.list_positions(encode_position_key(positions.start), encode_position_key(positions.end))
+    }
+
+    /// Like [`Self::list_records`], with a further lookup for each.
+    pub fn list_locations(&self, positions: Range<Position>) -> Vec<RecordLocation> {
+        self.list_records(positions).into_iter().filter_map(|(chunk, _)| self.find_location(chunk)).collect()
     }
 
     /// The segments, in ascending order.

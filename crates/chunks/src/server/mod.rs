@@ -8,6 +8,7 @@ mod expected_space;
 mod forwarding;
 mod index;
 mod pacer;
+mod record;
 mod repair;
 mod scrub;
 mod segment;
@@ -34,8 +35,8 @@ use self::announcement::Announcer;
 use self::balance::Balancer;
 use self::epoch_check::EpochCheck;
 pub use self::epoch_check::EpochSource;
+use self::record::Record;
 use self::repair::Repair;
-use self::segment::Record;
 use self::shipping::Shipping;
 use self::store::Store;
 use self::sweep::{Leases, omit_stored_chunks};
@@ -45,9 +46,9 @@ use crate::manifest::MAX_HEIGHT;
 use crate::placement::list_members;
 use crate::protocol::{
     MAX_BATCH_LENGTH, NodeState, PENDING_TIMEOUT, Purpose, Reply, Request, Subtree, decode_message, encode_message,
-    is_valid_batch, take_chunk_bytes,
+    is_valid_batch, take_bytes,
 };
-use crate::replicas::Replicas;
+use crate::replicas::{BLOCKING_VERIFICATION_BYTES, Replicas};
 use crate::{ChunkError, ChunkStatus};
 
 /// Stores this node's replicas, repairs them, and fetches the chunks that it coordinates from other sites.
@@ -182,7 +183,9 @@ impl ChunkServer {
             Request::ListSiteLeases { site } => site.to_index() < self.layout.sites.len(),
             Request::RenewLease { subtrees, .. } => are_valid_subtrees(subtrees, MAX_HEIGHT),
             Request::Sweep { batch, .. } => batch.referenced.is_sorted() && batch.leased.is_sorted(),
-            Request::Put { chunks, .. } => is_valid_batch(chunks),
+            Request::Put { chunks, stored_lengths, .. } => {
+                is_valid_batch(chunks) && chunks.len() == stored_lengths.len()
+            }
             Request::Wan(request) => request.is_valid(self.layout.sites.len()),
             Request::Read { chunk, range } => chunk.is_valid() && chunk.is_aligned_range(range),
             Request::Copy { chunk, .. } | Request::CheckPeers { chunk } => chunk.is_valid(),
@@ -223,7 +226,7 @@ impl ChunkServer {
         create_refusal().unwrap_or(reply)
     }
 
-    async fn execute_request(&self, request: Request, mut body: Bytes) -> Result<Bytes, CallError> {
+    async fn execute_request(&self, request: Request, body: Bytes) -> Result<Bytes, CallError> {
         let to_reply = |result: Result<(), ChunkError>| result.map_or_else(Reply::Failed, |()| Reply::Done);
         let reply = match request {
             Request::Ping => Reply::Done,
@@ -231,13 +234,8 @@ impl ChunkServer {
             Request::GetUsage => {
                 self.store.get_usage().await.map_or(Reply::Failed(ChunkError::Unavailable), Reply::Usage)
             }
-            Request::Put { chunks, .. } => {
-                let take_record = |chunk: ChunkId| {
-                    let data = take_chunk_bytes(&mut body, &chunk)?;
-                    Some(Record { chunk, proof: chunk.create_proof(&data)?.into(), data })
-                };
-                let records: Option<Vec<_>> = chunks.into_iter().map(take_record).collect();
-                let records = records.filter(|_| body.is_empty()).ok_or(CallError::Rejected)?;
+            Request::Put { chunks, stored_lengths, .. } => {
+                let records = self.verify_records(chunks, stored_lengths, body).await.ok_or(CallError::Rejected)?;
                 let is_deferred = |result: &Result<(), ChunkError>| {
                     *result == Err(ChunkError::NoSpace)
                         && self.store.expected_space.borrow_mut().should_defer_write(self.runtime.get_monotonic_time())
@@ -313,6 +311,23 @@ impl ChunkServer {
             }
         };
         Ok(encode_message(&reply, &[]))
+    }
+
+    /// The records in the `body` of a [`Request::Put`], if it has exactly those chunks.
+    async fn verify_records(
+        &self,
+        chunks: Vec<ChunkId>,
+        stored_lengths: Vec<u32>,
+        mut body: Bytes,
+    ) -> Option<Vec<Record>> {
+        let plain_bytes: usize = chunks.iter().map(ChunkId::get_length).sum();
+        let is_slow = body.len() < plain_bytes && plain_bytes >= BLOCKING_VERIFICATION_BYTES;
+        let verify_body = move || {
+            let take_record = |(chunk, length)| Record::from_stored_bytes(chunk, take_bytes(&mut body, length)?);
+            let records: Option<Vec<_>> = chunks.into_iter().zip(stored_lengths).map(take_record).collect();
+            records.filter(|_| body.is_empty())
+        };
+        if is_slow { self.runtime.run_blocking(verify_body).await } else { verify_body() }
     }
 
     async fn read_chunk(&self, chunk: ChunkId, range: Range<usize>) -> Option<Record> {

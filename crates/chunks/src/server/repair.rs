@@ -21,10 +21,12 @@ use pandofs_runtime::probe;
 use pandofs_transport::NodeId;
 use tokio::sync::{Notify, Semaphore};
 
-use super::segment::{Position, Record};
+use super::record::Record;
+use super::segment::Position;
 use super::store::Store;
 use crate::ChunkError;
 use crate::chunk::ChunkId;
+use crate::compression::compress_if_useful;
 use crate::placement::place_chunk;
 use crate::protocol::{MAX_BATCH_LENGTH, Request};
 use crate::replicas::{RETRY_DELAY, Replicas};
@@ -105,7 +107,8 @@ impl Repair {
     }
 
     async fn write_own_replica(&self, chunk: ChunkId, data: Bytes) -> Result<(), ChunkError> {
-        let record = Record { chunk, proof: chunk.create_proof(&data).ok_or(ChunkError::Unavailable)?.into(), data };
+        let proof = chunk.create_proof(&data).ok_or(ChunkError::Unavailable)?.into();
+        let record = Record { chunk, proof, compressed: compress_if_useful(&self.replicas.runtime, &data).await, data };
         loop {
             match self.store.write_chunks(vec![record.clone()]).await {
                 Some(result) => return result,
@@ -175,7 +178,7 @@ impl Repair {
             while position < end {
                 let records = index.list_records(position..end);
                 self.probe_peers(&records, None).await;
-                position = records.last().map_or(end, |(chunk, position)| position.skip_record(chunk));
+                position = records.get(MAX_BATCH_LENGTH - 1).map_or(end, |(_, position)| position.get_next());
                 index.set_confirmed_position(position);
             }
             for chunks in restamped_chunks.chunks(MAX_BATCH_LENGTH) {
@@ -238,8 +241,8 @@ impl Repair {
                     // A restamped record can be anywhere.
                     cursor = Position::default();
                 }
-                Some((chunk, position)) if self.confirm_records(peer, &records).await.is_ok() => {
-                    cursor = position.skip_record(chunk);
+                Some((_, position)) if self.confirm_records(peer, &records).await.is_ok() => {
+                    cursor = position.get_next();
                 }
                 Some(_) => self.replicas.runtime.sleep(REPAIR_DELAY).await,
             }

@@ -18,7 +18,7 @@ use futures_util::{StreamExt, TryStreamExt, stream};
 use pandofs_runtime::HashMap;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
-use super::segment::Record;
+use super::record::Record;
 use super::small_chunks::{ship_batch, split_into_batches};
 use super::store::Store;
 use super::wan::Wan;
@@ -190,7 +190,7 @@ impl Shipping {
             && purpose.is_read()
             && let Some(proof) = chunk.create_proof(&data)
         {
-            self.store.cache_record(Record { chunk, proof: proof.into(), data: message.get_data() });
+            self.store.cache_record(Record { chunk, proof: proof.into(), data: message.get_data(), compressed: None });
         }
         result
     }

@@ -11,6 +11,7 @@ use pandofs_runtime::HashSet;
 use super::wan::Wan;
 use crate::ChunkError;
 use crate::chunk::ChunkId;
+use crate::compression::compress_if_useful;
 use crate::protocol::{MAX_BATCH_BYTES, Purpose, Request, encode_message};
 use crate::replicas::Replicas;
 
@@ -39,7 +40,8 @@ pub async fn ship_batch(
     let holder_counts = replicas.list_missing_chunks(&chunks, epoch).await;
     let absent = holder_counts.iter().filter(|(_, count)| *count == 0).map(|&(chunk, _)| chunk);
     let fetch_chunk = async |chunk| {
-        Ok((chunk, wan.get_transfer(chunk).fetch_chunk(purpose.get_origin(), purpose.get_priority(&chunk)).await?))
+        let data = wan.get_transfer(chunk).fetch_chunk(purpose.get_origin(), purpose.get_priority(&chunk)).await?;
+        Ok((chunk, compress_if_useful(&replicas.runtime, &data).await.unwrap_or(data)))
     };
     let (mut groups, mut result) = (BTreeMap::<_, Vec<_>>::new(), Ok(()));
     for fetched in join_all(absent.map(fetch_chunk)).await {
@@ -55,7 +57,9 @@ pub async fn ship_batch(
     let placement_epoch = replicas.get_placement_epoch();
     let writes = groups.into_iter().map(async |(nodes, group)| {
         let (chunks, parts): (Vec<_>, Vec<_>) = group.iter().map(|(chunk, data)| (*chunk, &data[..])).unzip();
-        let payload = encode_message(&Request::Put { chunks: chunks.clone(), epoch, placement_epoch }, &parts);
+        let stored_lengths = parts.iter().map(|part| part.len() as u32).collect();
+        let payload =
+            encode_message(&Request::Put { chunks: chunks.clone(), stored_lengths, epoch, placement_epoch }, &parts);
         replicas.write_quorum(|_| nodes, &payload).await.map_or_else(|_| Vec::new(), |()| chunks)
     });
     let stored: HashSet<_> = join_all(writes).await.into_iter().flatten().collect();

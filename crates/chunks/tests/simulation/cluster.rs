@@ -181,6 +181,21 @@ impl Cluster {
         bytes
     }
 
+    /// Lines of 64 bytes, of which 4 are random.
+    pub fn generate_text(&self, length: usize) -> Vec<u8> {
+        let mut text = b"NAND2_X1 gate (.A1(net_left), .A2(net_right), .ZN(net_out)); //\n".repeat(length.div_ceil(64));
+        let numbers = self.generate_bytes(text.len() / 16);
+        text.chunks_mut(64).zip(numbers.chunks(4)).for_each(|(line, number)| line[9..13].copy_from_slice(number));
+        text.truncate(length);
+        text
+    }
+
+    /// Like [`Self::write_file`], with compressible bytes.
+    pub async fn write_text_file(&self, length: usize) -> (Manifest, Vec<u8>) {
+        let content = self.generate_text(length);
+        (self.start_client(HOME, ChunkOptions::default()).write_content(&content).await.unwrap(), content)
+    }
+
     /// Writes a file of random bytes at the home site.
     pub async fn write_file(&self, length: usize, options: ChunkOptions) -> (Manifest, Vec<u8>) {
         let content = self.generate_bytes(length);

@@ -312,9 +312,9 @@ fn the_index_is_rebuilt_from_the_segments_and_a_newer_segment_is_refused() {
             cluster.assert_content(HOME, &manifest, &content).await;
         }
 
-        cluster.get_disk(node).open_file(FIRST_SEGMENT).unwrap().write_at(&[0, 2, 0, 2], 8).unwrap();
+        cluster.get_disk(node).open_file(FIRST_SEGMENT).unwrap().write_at(&[0, 3, 0, 3], 8).unwrap();
         let error = cluster.start_node(node).await.unwrap_err();
-        assert!(error.to_string().contains("format version 2"), "{error}");
+        assert!(error.to_string().contains("format version 3"), "{error}");
     });
 }
 
@@ -330,12 +330,15 @@ fn malformed_requests_are_rejected() {
         };
         let (put, read, ensure) = (&[2, 1][..], &[3][..], &[5][..]);
         let chunk = &[&blake3::hash(b"data").as_bytes()[..], &[4]].concat()[..];
-        assert_eq!(send_request(1, &[put, chunk, &[0, 0]], b"date").await, Err(CallError::Rejected));
-        assert_eq!(send_request(1, &[put, chunk, &[0, 0]], b"dat").await, Err(CallError::Rejected));
-        assert_eq!(send_request(1, &[put, chunk, &[0, 0]], b"data2").await, Err(CallError::Rejected));
-        assert_eq!(send_request(2, &[put, chunk, &[0, 0]], b"data").await, Err(CallError::Rejected));
+        assert_eq!(send_request(1, &[put, chunk, &[1, 4, 0, 0]], b"date").await, Err(CallError::Rejected));
+        assert_eq!(send_request(1, &[put, chunk, &[1, 4, 0, 0]], b"dat").await, Err(CallError::Rejected));
+        assert_eq!(send_request(1, &[put, chunk, &[1, 4, 0, 0]], b"data2").await, Err(CallError::Rejected));
+        // A body that is no compressed form, and a chunk without a stored length.
+        assert_eq!(send_request(1, &[put, chunk, &[1, 3, 0, 0]], b"dat").await, Err(CallError::Rejected));
+        assert_eq!(send_request(1, &[put, chunk, &[0, 0, 0]], b"").await, Err(CallError::Rejected));
+        assert_eq!(send_request(2, &[put, chunk, &[1, 4, 0, 0]], b"data").await, Err(CallError::Rejected));
         assert_eq!(cluster.get_stored_bytes(get_home_node(0)), 0);
-        assert_eq!(send_request(1, &[put, chunk, &[0, 0]], b"data").await, Ok(()));
+        assert_eq!(send_request(1, &[put, chunk, &[1, 4, 0, 0]], b"data").await, Ok(()));
         assert_eq!(send_request(1, &[read, chunk, &[0, 4]], b"").await, Ok(()));
         assert_eq!(send_request(1, &[read, chunk, &[0, 5]], b"").await, Err(CallError::Rejected));
         assert_eq!(send_request(1, &[read, chunk, &[3, 1]], b"").await, Err(CallError::Rejected));

@@ -219,3 +219,42 @@ fn a_large_file_advances_on_a_link_that_small_files_fill() {
         assert!(simulation.get_runtime().run_with_timeout(80 * SECOND, transfers).await.is_ok());
     });
 }
+
+#[test]
+fn text_crosses_a_link_in_a_fifth_of_the_time_and_is_stored_compressed() {
+    for (rate, length) in [(5, 60 * MIB), (50, 400 * MIB)] {
+        run_seeds(1, async |simulation| {
+            let cluster = start_cluster(simulation, 3, rate).await;
+            let (manifest, content) = cluster.write_text_file(length).await;
+            assert_link_rate(ship_file(&cluster, &manifest, HOME, REMOTE).await, length / 5, rate);
+            assert_single_crossing(&cluster, length / 5);
+            assert!(cluster.get_stored_bytes(NodeId { site: REMOTE, index: 0 }) < length / 5);
+            cluster.layout.list_nodes(HOME).for_each(|node| cluster.get_process(node).kill());
+            cluster.assert_content(REMOTE, &manifest, &content).await;
+        });
+    }
+}
+
+#[test]
+fn a_link_is_filled_with_a_short_queue_by_data_whose_compressibility_changes() {
+    for (rate, run_bytes, run_count) in [(20, 16 * MIB, 2), (20, MIB, 24), (5, 100_000, 60)] {
+        run_seeds(1, async |simulation| {
+            let cluster = start_cluster(simulation, 3, rate).await;
+            let create_runs = |_| [cluster.generate_text(run_bytes), cluster.generate_bytes(run_bytes)];
+            let content = Vec::from_iter((0..run_count).flat_map(create_runs)).concat();
+            let manifest = cluster.start_client(HOME, ChunkOptions::default()).write_content(&content).await.unwrap();
+            let elapsed = ship_file(&cluster, &manifest, HOME, REMOTE).await;
+            let (traffic, wire_bytes) =
+                (simulation.take_wan_traffic(HOME, REMOTE), cluster.server_traffic.wan_received_bytes.get());
+            eprintln!(
+                "{run_bytes} {elapsed:?} {:?} {wire_bytes} {} {traffic:?}",
+                get_transmission_time(wire_bytes, rate),
+                content.len()
+            );
+            assert_link_rate(elapsed, wire_bytes + wire_bytes / 5, rate);
+            assert!(traffic.max_queueing_delay < MAX_QUEUEING_DELAY, "{traffic:?} with run_bytes={run_bytes}");
+            cluster.layout.list_nodes(HOME).for_each(|node| cluster.get_process(node).kill());
+            cluster.assert_content(REMOTE, &manifest, &content).await;
+        });
+    }
+}

@@ -3,6 +3,7 @@
 mod balance;
 mod cluster;
 mod collection;
+mod compression;
 mod coordinators;
 mod disk_faults;
 mod durability;

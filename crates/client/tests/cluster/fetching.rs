@@ -5,6 +5,7 @@ use std::time::Duration;
 use futures_util::{StreamExt, stream};
 use pandofs_client::{Client, Inode, OpenOptions};
 use pandofs_progress::get_site_progress;
+use pandofs_runtime::hash::mix_bits;
 use pandofs_runtime_sim::LinkConditions;
 
 use crate::fixture::{AUSTIN, MUNICH, generate_content, get_received_bytes, open_path, rename_path, run_test};
@@ -13,8 +14,9 @@ const VERSION_BYTES: usize = 8192;
 const WAN: LinkConditions = LinkConditions::with_delay(Duration::from_millis(125), Duration::ZERO);
 
 /// Per replica.
+/// Incompressible, because the tests count bytes.
 fn generate_version(index: usize) -> Vec<u8> {
-    format!("{index:07}\n").repeat(VERSION_BYTES / 8).into_bytes()
+    (0..VERSION_BYTES / 8).flat_map(|word| mix_bits(!(index * VERSION_BYTES + word) as u64).to_be_bytes()).collect()
 }
 
 /// Returns the time from the end of a partition until the sites have converged.

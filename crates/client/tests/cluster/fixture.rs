@@ -7,6 +7,7 @@ use bytes::Bytes;
 use pandofs_chunks::ChunkClient;
 use pandofs_client::{Client, Credentials, File, Inode, OpenOptions, Rename};
 use pandofs_runtime::disk::Disk;
+use pandofs_runtime::hash::mix_bits;
 use pandofs_runtime_sim::Simulation;
 use pandofs_server::{NodeOptions, SimulatedCluster};
 use pandofs_transport::{Layout, SiteId};
@@ -108,7 +109,7 @@ pub async fn rename_path(client: &Client, source: &str, target: &str) {
 
 /// Bytes in which no two nearby blocks are equal.
 pub fn generate_content(length: usize) -> Vec<u8> {
-    (0..length as u64).map(|index| (index.wrapping_mul(0x9E37_79B9_7F4A_7C15) >> 56) as u8).collect()
+    (0..length as u64).map(|index| mix_bits(!index) as u8).collect()
 }
 
 /// The chunk bytes that one node of Munich has written.

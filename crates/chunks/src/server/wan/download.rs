@@ -5,10 +5,10 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 use std::time::Duration;
 
-use bytes::Bytes;
 use pandofs_transport::NodeId;
 use tokio::sync::Notify;
 
+use super::piece::RangePart;
 use crate::Priority;
 use crate::chunk::{BLOCK_BYTES, ChunkId};
 
@@ -20,6 +20,8 @@ pub struct Download {
     pub key: Cell<QueueKey>,
     /// The node that the unrequested ranges are to be read from. It is set exactly while the download is in a queue.
     pub source: Cell<Option<NodeId>>,
+    /// Like `source`, but it stays set while the last ranges are in flight, until one fails.
+    pub current_source: Cell<Option<NodeId>>,
     /// Notified when the download leaves its queue, and when a requested range ends.
     pub changed: Notify,
     ranges: RefCell<Ranges>,
@@ -30,13 +32,20 @@ struct Ranges {
     unrequested: Vec<Range<usize>>,
     requested_count: usize,
     /// Keyed by offset.
-    received: BTreeMap<usize, Bytes>,
+    received: BTreeMap<usize, RangePart>,
 }
 
 impl Download {
     pub fn new(chunk: ChunkId, key: QueueKey) -> Self {
         let ranges = RefCell::new(Ranges { unrequested: vec![chunk.get_full_range()], ..Ranges::default() });
-        Self { chunk, key: Cell::new(key), source: Cell::new(None), changed: Notify::new(), ranges }
+        Self {
+            chunk,
+            key: Cell::new(key),
+            source: Cell::new(None),
+            current_source: Cell::new(None),
+            changed: Notify::new(),
+            ranges,
+        }
     }
 
     pub fn get_unrequested_bytes(&self) -> usize {
@@ -61,19 +70,18 @@ impl Download {
         ranges.requested_count += 1;
     }
 
-    /// Without `data`, the range is unrequested again.
-    pub fn finish_range(&self, range: Range<usize>, data: Option<Bytes>) {
+    /// What `part` lacks of `range` is unrequested again.
+    pub fn finish_range(&self, range: Range<usize>, part: Option<RangePart>) {
         let mut ranges = self.ranges.borrow_mut();
         ranges.requested_count -= 1;
-        match data {
-            Some(data) => drop(ranges.received.insert(range.start, data)),
-            None => ranges.unrequested.push(range),
-        }
+        let rest = range.start + part.as_ref().map_or(0, |part| part.plain_length)..range.end;
+        ranges.received.extend(part.filter(|part| part.plain_length > 0).map(|part| (range.start, part)));
+        ranges.unrequested.extend((!rest.is_empty()).then_some(rest));
         self.changed.notify_one();
     }
 
     /// If all ranges have been received, returns their unverified bytes in order, and makes them unrequested again.
-    pub fn take_parts(&self) -> Option<Vec<Bytes>> {
+    pub fn take_parts(&self) -> Option<Vec<RangePart>> {
         let mut ranges = self.ranges.borrow_mut();
         (ranges.unrequested.is_empty() && ranges.requested_count == 0).then(|| {
             ranges.unrequested.push(self.chunk.get_full_range());

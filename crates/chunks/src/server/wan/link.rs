@@ -15,11 +15,12 @@ use tokio::sync::Notify;
 use super::congestion::get_piece_bytes;
 use super::delay::{RemoteClock, get_time_to_empty_queues};
 use super::download::{Download, QueueKey};
+use super::piece::{RangePart, WireShare};
 use super::relay::select_relay;
 use super::scheduler::REPORT_INTERVAL;
 use super::throughput::Throughput;
-use crate::chunk::{ChunkId, MAX_CHUNK_BYTES};
-use crate::protocol::{MAX_BATCH_BYTES, MAX_BATCH_LENGTH, Reply, Request, decode_message, encode_message};
+use crate::chunk::{BLOCK_BYTES, ChunkId, MAX_CHUNK_BYTES};
+use crate::protocol::{MAX_BATCH_BYTES, MAX_BATCH_LENGTH, Reply, Request, decode_message, encode_message, take_bytes};
 use crate::replicas::Replicas;
 use crate::rpc::REMOTE_OVERDUE_TIMEOUT;
 use crate::wan_protocol::{Demand, Grant, LinkEstimate, Report, Sample, WanReply, WanRequest};
@@ -35,6 +36,8 @@ const SILENCE_FACTOR: u32 = 4;
 const INITIAL_LATENCY: Duration = Duration::from_secs(1);
 /// The oldest download of the later priorities moves to the front once this many times its length has overtaken it.
 const PROMOTION_RATIO: usize = 8;
+/// A reply can exceed its predicted size by one part in this many.
+const PREDICTION_MARGIN_DIVISOR: u64 = 4;
 const PROBE_TIMEOUT: Duration = Duration::from_secs(5);
 const PROBE_RETRY_DELAY: Duration = Duration::from_secs(2);
 
@@ -61,6 +64,7 @@ struct LinkState {
     estimate: Option<LinkEstimate>,
     probe_latency: Option<Duration>,
     throughput: Throughput,
+    wire_share: WireShare,
     clocks: BTreeMap<NodeId, RemoteClock>,
 }
 
@@ -68,6 +72,7 @@ struct LinkState {
 struct Piece {
     source: NodeId,
     ranges: Vec<(Rc<Download>, Range<usize>)>,
+    /// Of the plain ranges.
     byte_count: usize,
 }
 
@@ -92,13 +97,13 @@ impl Link {
         struct QueueGuard<'a>(&'a Link, &'a Download);
         impl Drop for QueueGuard<'_> {
             fn drop(&mut self) {
-                self.0.state.borrow_mut().remove_download(self.1);
+                self.0.state.borrow_mut().stop_download(self.1);
             }
         }
 
         let _guard = QueueGuard(self, download);
-        download.source.set(Some(source));
-        self.state.borrow_mut().queue.insert(download.key.get(), download.clone());
+        download.current_source.set(Some(source));
+        self.state.borrow_mut().enqueue_download(download);
         self.changed.notify_one();
         while download.is_active() {
             download.changed.notified().await;
@@ -122,15 +127,17 @@ impl Link {
         state.estimate = grant.estimate.or(state.estimate);
         while let credit @ 1.. = grant.granted_bytes.saturating_sub(state.spent_bytes) {
             self.changed.notify_one();
-            let Some(piece) = self.take_piece(state, get_piece_bytes(state.estimate).min(credit as usize)) else {
+            let byte_limit = state.wire_share.to_plain_bytes(get_piece_bytes(state.estimate).min(credit as usize));
+            let Some(piece) = self.take_piece(state, byte_limit.min(MAX_BATCH_BYTES)) else {
                 state.spent_bytes += credit;
                 state.released_bytes += credit;
                 return;
             };
-            state.spent_bytes += piece.byte_count as u64;
+            let wire_bytes = state.wire_share.to_wire_bytes(piece.byte_count) as u64;
+            state.spent_bytes += wire_bytes;
             state.promote_starved_download(&piece);
-            let in_flight_bytes = (grant.in_flight_bytes + piece.byte_count as u64).saturating_sub(credit);
-            self.replicas.runtime.spawn(self.clone().fetch_piece(piece, in_flight_bytes));
+            let in_flight_bytes = (grant.in_flight_bytes + wire_bytes).saturating_sub(credit);
+            self.replicas.runtime.spawn(self.clone().fetch_piece(piece, wire_bytes, in_flight_bytes));
         }
     }
 
@@ -140,7 +147,7 @@ impl Link {
         while let Some(download) = state.queue.values().next().cloned() {
             let source = download.source.get().expect("a queued download has a source");
             if self.replicas.rpc.check_overdue(source) {
-                state.remove_download(&download);
+                state.stop_download(&download);
                 continue;
             }
             let piece = piece.get_or_insert(Piece { source, ranges: Vec::new(), byte_count: 0 });
@@ -161,18 +168,22 @@ impl Link {
         piece
     }
 
-    async fn fetch_piece(self: Rc<Self>, piece: Piece, in_flight_bytes: u64) {
+    /// `wire_bytes` is the credit that was spent on `piece`.
+    async fn fetch_piece(self: Rc<Self>, piece: Piece, wire_bytes: u64, in_flight_bytes: u64) {
         let Replicas { runtime, rpc, .. } = &*self.replicas;
         let ranges = piece.ranges.iter().map(|(download, range)| (download.chunk, range.clone())).collect();
         let send_time = runtime.get_monotonic_time();
         let reply_time = self.state.borrow().get_reply_time(piece.source, send_time);
-        let payload = encode_message(&Request::Wan(WanRequest::ReadPiece { ranges, reply_time }), &[]);
+        let byte_limit = (wire_bytes + wire_bytes / PREDICTION_MARGIN_DIVISOR) as u32;
+        let payload = encode_message(&Request::Wan(WanRequest::ReadPiece { ranges, byte_limit, reply_time }), &[]);
         let reply = rpc.call_while_responsive(piece.source, payload, || self.get_silence_timeout()).await;
 
         let (state, now) = (&mut *self.state.borrow_mut(), runtime.get_monotonic_time());
-        state.released_bytes += piece.byte_count as u64;
-        let (mut flags, mut body) = (Vec::new(), Bytes::new());
-        if let Ok((Reply::Wan(WanReply::Piece { are_present, arrival_time, hold_duration }), data)) = reply {
+        state.released_bytes += wire_bytes;
+        let (mut flags, mut lengths, mut body) = (Vec::new(), Vec::new().into_iter(), Bytes::new());
+        if let Ok((Reply::Wan(WanReply::Piece { are_present, part_lengths, arrival_time, hold_duration }), data)) =
+            reply
+        {
             let request_delay =
                 state.clocks.entry(piece.source).or_default().record_request(send_time, arrival_time, now);
             let (byte_count, latency) = (data.len() as u64, now - send_time);
@@ -180,14 +191,30 @@ impl Link {
             if byte_count > 0 && state.samples.len() < MAX_SAMPLE_COUNT {
                 state.samples.push(Sample { byte_count, in_flight_bytes, latency, request_delay, hold_duration });
             }
-            (flags, body) = (are_present, data);
+            (flags, lengths, body) = (are_present, part_lengths.into_iter(), data);
         }
+        let mut take_part = |range_length: usize| {
+            let (plain_length, stored_length) = lengths.next().unwrap_or((range_length as u32, range_length as u32));
+            let part = RangePart { plain_length: plain_length as usize, stored: take_bytes(&mut body, stored_length)? };
+            let is_prefix = part.plain_length < range_length && part.plain_length.is_multiple_of(BLOCK_BYTES);
+            (is_prefix || part.plain_length == range_length).then_some(part)
+        };
+        let (mut plain_bytes, mut stored_bytes) = (0, 0);
         for (index, (download, range)) in piece.ranges.into_iter().enumerate() {
-            let is_present = flags.get(index) == Some(&true) && body.len() >= range.len();
-            if !is_present {
-                state.remove_download(&download);
+            let part = (flags.get(index) == Some(&true)).then(|| take_part(range.len())).flatten();
+            match &part {
+                Some(part) => {
+                    (plain_bytes, stored_bytes) = (plain_bytes + part.plain_length, stored_bytes + part.stored.len())
+                }
+                None => state.stop_download(&download),
             }
-            download.finish_range(range.clone(), is_present.then(|| body.split_to(range.len())));
+            download.finish_range(range, part);
+            if download.get_unrequested_bytes() > 0 && download.current_source.get() == Some(piece.source) {
+                state.enqueue_download(&download);
+            }
+        }
+        if plain_bytes > 0 {
+            state.wire_share.record_piece(plain_bytes, stored_bytes);
         }
         self.changed.notify_one();
     }
@@ -203,8 +230,10 @@ impl Link {
     /// checks, so that a relay that starts a moment later does not become suspect.
     async fn run_probes(self: Rc<Self>) {
         let (runtime, network) = (&self.replicas.runtime, self.replicas.rpc.get_network());
-        let payload =
-            encode_message(&Request::Wan(WanRequest::ReadPiece { ranges: Vec::new(), reply_time: None }), &[]);
+        let payload = encode_message(
+            &Request::Wan(WanRequest::ReadPiece { ranges: Vec::new(), byte_limit: 0, reply_time: None }),
+            &[],
+        );
         let send_probe = async |service| {
             let (relay, send_time) =
                 (select_relay(&self.replicas, self.node, self.origin), runtime.get_monotonic_time());
@@ -244,7 +273,8 @@ impl Link {
         let (state, now) = (&mut *self.state.borrow_mut(), self.replicas.runtime.get_monotonic_time());
         let mut demands = Vec::<Demand>::new();
         for (&(priority, start_time, _), download) in state.queue.iter().take(MAX_REPORTED_DOWNLOAD_COUNT) {
-            let (byte_count, is_full) = (download.get_unrequested_bytes() as u64, demands.len() == MAX_DEMAND_COUNT);
+            let byte_count = state.wire_share.to_wire_bytes(download.get_unrequested_bytes()) as u64;
+            let is_full = demands.len() == MAX_DEMAND_COUNT;
             match demands.last_mut() {
                 Some(last) if last.priority == priority && last.byte_count + byte_count <= MAX_CHUNK_BYTES as u64 => {
                     last.byte_count += byte_count;
@@ -310,6 +340,18 @@ impl LinkState {
             download.key.set((priority, Duration::ZERO, key.2));
             self.queue.insert(download.key.get(), download);
         }
+    }
+
+    /// Has no effect if `download` is queued.
+    fn enqueue_download(&mut self, download: &Rc<Download>) {
+        download.source.set(download.current_source.get());
+        self.queue.insert(download.key.get(), download.clone());
+    }
+
+    /// Like [`Self::remove_download`], and the rest of a reply that was cut off is not requested either.
+    fn stop_download(&mut self, download: &Download) {
+        download.current_source.set(None);
+        self.remove_download(download);
     }
 
     fn remove_download(&mut self, download: &Download) {

@@ -9,6 +9,7 @@ mod congestion;
 mod delay;
 mod download;
 mod link;
+mod piece;
 mod relay;
 mod scheduler;
 mod scheduler_service;
@@ -31,6 +32,7 @@ use self::relay::{find_sources, has_connected_peer, locate_chunk, locate_remote_
 use self::scheduler_service::SchedulerService;
 use super::store::Store;
 use crate::chunk::ChunkId;
+use crate::compression::decode_stored_bytes;
 use crate::protocol::{Reply, encode_message};
 use crate::replicas::Replicas;
 use crate::wan_protocol::{WanReply, WanRequest};
@@ -83,8 +85,8 @@ impl Wan {
     /// Returns the encoded reply, or `None` if `request` names this site as an origin.
     pub async fn execute_request(&self, request: WanRequest) -> Option<Bytes> {
         let reply = match request {
-            WanRequest::ReadPiece { ranges, reply_time } => {
-                return Some(read_piece(&self.replicas, &self.store, ranges, reply_time).await);
+            WanRequest::ReadPiece { ranges, byte_limit, reply_time } => {
+                return Some(read_piece(&self.replicas, &self.store, ranges, byte_limit as usize, reply_time).await);
             }
             WanRequest::Locate { chunk } => Reply::Wan(locate_chunk(&self.replicas, chunk).await),
             WanRequest::LocateAt { site, chunk } => {
@@ -164,8 +166,10 @@ impl Wan {
             return self.replicas.read_replica(source, chunk, chunk.get_full_range()).await;
         };
         link.fetch_ranges(download, source).await;
-        let mut parts = download.take_parts()?;
-        let mut verify_parts = move || {
+        let parts = download.take_parts()?;
+        let verify_parts = move || {
+            let parts = parts.iter().map(|part| decode_stored_bytes(&part.stored, part.plain_length));
+            let mut parts = parts.collect::<Option<Vec<_>>>()?;
             let data = if parts.len() == 1 { parts.remove(0) } else { parts.concat().into() };
             (ChunkId::compute(&data) == chunk).then_some(data)
         };

@@ -13,6 +13,7 @@ use futures_util::stream::{self, FuturesUnordered};
 use futures_util::{Stream, StreamExt};
 use pandofs_transport::{NodeId, REPLICA_COUNT, SiteId};
 
+use super::piece::{RangePart, encode_parts};
 use crate::chunk::ChunkId;
 use crate::placement::{list_fallback_nodes, list_members, place_chunk};
 use crate::protocol::{Reply, Request, encode_message};
@@ -126,6 +127,7 @@ pub async fn read_piece(
     replicas: &Rc<Replicas>,
     store: &Store,
     ranges: Vec<ChunkRange>,
+    byte_limit: usize,
     reply_time: Option<Duration>,
 ) -> Bytes {
     let arrival_time = replicas.runtime.get_monotonic_time();
@@ -142,13 +144,18 @@ pub async fn read_piece(
         }
     };
     let results = join_all(ranges.into_iter().map(read_range)).await;
+    let are_present = results.iter().map(Option::is_some).collect();
+    let plain_bytes: usize = results.iter().flatten().map(Bytes::len).sum();
+    let parts = encode_parts(&replicas.runtime, results.into_iter().flatten().collect(), byte_limit).await;
     let read_time = replicas.runtime.get_monotonic_time();
     let reply_time = reply_time.unwrap_or_default().min(arrival_time + MAX_REQUEST_MARGIN);
     let hold_duration = reply_time.saturating_sub(read_time);
     if !hold_duration.is_zero() {
         replicas.runtime.sleep(hold_duration).await;
     }
-    let parts: Vec<_> = results.iter().flatten().map(|data| &data[..]).collect();
-    let are_present = results.iter().map(Option::is_some).collect();
-    encode_message(&Reply::Wan(WanReply::Piece { are_present, arrival_time, hold_duration }), &parts)
+    let is_plain = parts.iter().map(|part| part.stored.len()).sum::<usize>() == plain_bytes;
+    let get_lengths = |part: &RangePart| (part.plain_length as u32, part.stored.len() as u32);
+    let part_lengths = if is_plain { Vec::new() } else { parts.iter().map(get_lengths).collect() };
+    let parts = Vec::from_iter(parts.iter().map(|part| &part.stored[..]));
+    encode_message(&Reply::Wan(WanReply::Piece { are_present, part_lengths, arrival_time, hold_duration }), &parts)
 }

@@ -56,5 +56,6 @@ pub use shard::write::{Write, WriteBatch};
 pub use store::Store;
 pub use transaction::TransactionManager;
 pub use transaction::body::{Interrupt, Row, Transaction};
+pub use transaction::lock_set::LockSet;
 pub use transaction::pending::{PendingValueUnknown, PendingValues};
 pub use transaction::shard_transaction::ShardTransaction;

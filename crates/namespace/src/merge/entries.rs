@@ -11,7 +11,7 @@ use pandofs_crdt::{ClaimChange, EntryChange, Inode, NameGroup, Stamp, Union, sor
 use pandofs_protocol::NameHash;
 use pandofs_runtime::HashMap;
 use pandofs_storage::KeyRange;
-use pandofs_store::{JobAborted, JobStep, LockId, LockMode, Row, WriteBatch};
+use pandofs_store::{JobAborted, JobStep, LockId, LockMode, LockSet, Row, WriteBatch};
 use pandofs_transport::ShardId;
 
 use super::REPORTING_STEP;
@@ -87,7 +87,7 @@ pub(super) struct Progress {
 /// What the event loop must do for a [`Work`].
 #[derive(Default)]
 struct Accesses {
-    locks: Vec<(LockId, LockMode)>,
+    locks: LockSet,
     /// Each added claim's index in [`Work::changes`], and the key of its entry.
     additions: (Vec<usize>, Vec<Bytes>),
     /// Each removed claim's index.
@@ -107,8 +107,10 @@ pub(super) async fn apply_messages(
         (work.list_accesses(), work, earlier_writes)
     };
     let (mut accesses, mut work, mut all_writes) = step.run_computation(plan).await?;
-    work.add_unions(state, shard, step, &mut accesses.locks).await?;
-    step.lock_all(accesses.locks.drain(..)).await?;
+    let mut member_locks = Vec::new();
+    work.add_unions(state, shard, step, &mut member_locks).await?;
+    step.request_locks(mem::take(&mut accesses.locks))?;
+    step.lock_all(member_locks).await?;
     if step.index == REPORTING_STEP {
         lock_inactive_partitions(state, shard, step, &mut work).await?;
     }
@@ -189,19 +191,19 @@ impl Work {
     }
 
     fn list_accesses(&self) -> Accesses {
-        let mut accesses = Accesses::default();
+        let (mut accesses, mut locks) = (Accesses::default(), Vec::new());
         for (&directory, partition) in &self.partitions {
-            accesses.locks.push((get_header_lock(directory), partition.get_lock_mode()));
+            locks.push((get_header_lock(directory), partition.get_lock_mode()));
         }
         for (index, (group, change)) in self.changes.iter().enumerate() {
             let lock = get_group_lock(group.parent, NameHash::from_stem_hash(group.hash));
-            accesses.locks.push((lock, LockMode::Exclusive));
+            locks.push((lock, LockMode::Exclusive));
             match change {
                 ClaimChange::Add(_) => accesses.additions.extend([(index, encode_entry_key(change))]),
                 ClaimChange::Remove(_) => accesses.removals.push((index, *group)),
             }
         }
-        accesses
+        Accesses { locks: LockSet::from_iter(locks), ..accesses }
     }
 
     /// Finds the unions, and adds the locks of their other members. Until the merge holds those, a union can only shrink.

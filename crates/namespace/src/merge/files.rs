@@ -12,7 +12,7 @@ use pandofs_crdt::{
 };
 use pandofs_runtime::hash::mix_bits;
 use pandofs_storage::KeyRange;
-use pandofs_store::{ComputePool, JobAborted, JobStep, LockId, LockMode, RemoteOperations, Row, WriteBatch};
+use pandofs_store::{ComputePool, JobAborted, JobStep, LockId, LockMode, LockSet, RemoteOperations, Row, WriteBatch};
 use pandofs_transport::ShardId;
 
 use super::NotPrefetched;
@@ -41,8 +41,7 @@ pub(super) async fn apply_plans(
     step: &mut JobStep,
     mut plans: Vec<Plan>,
 ) -> Result<WriteBatch, JobAborted> {
-    let locks = plans.iter().flat_map(|plan| &plan.locks);
-    step.lock_all(locks.map(|&lock| (lock, LockMode::Exclusive))).await?;
+    step.lock_sets(plans.iter_mut().map(|plan| mem::take(&mut plan.locks))).await?;
     let key_counts: Vec<_> = plans.iter().map(|plan| plan.keys.len()).collect();
     let keys = plans.iter_mut().flat_map(|plan| mem::take(&mut plan.keys)).collect();
     let narrowings = Vec::from_iter(plans.iter_mut().flat_map(|plan| mem::take(&mut plan.narrowings)));
@@ -101,7 +100,7 @@ fn split_by_record(items: Vec<RemoteOperations>, part_count: usize) -> Vec<Vec<R
 pub(super) struct Plan {
     /// Those on files, sorted by inode, and for each in causal order.
     operations: Vec<Operation>,
-    locks: Vec<LockId>,
+    locks: LockSet,
     /// The `File` row of each record that [`needs_read`].
     keys: Vec<Bytes>,
     headers: HeaderDeltas,
@@ -115,7 +114,8 @@ impl Plan {
         let (narrowings, DecodedCut { mut operations, headers, contexts }) = (cut.list_narrowings(), cut);
         operations.retain(|operation| matches!(operation.change, Change::File(_)));
         operations.sort_by_cached_key(|operation| operation.inode);
-        let locks = group_by_record(&operations).map(|operations| get_file_lock(operations[0].inode)).collect();
+        let locks = Vec::from_iter(group_by_record(&operations).map(|operations| get_file_lock(operations[0].inode)));
+        let locks = locks.into_iter().map(|lock| (lock, LockMode::Exclusive)).collect();
         let existing = group_by_record(&operations).filter(|operations| needs_read(operations));
         let keys = existing.map(|operations| RowKey::File(operations[0].inode).encode()).collect();
         Ok(Self { operations, locks, keys, headers, contexts, narrowings })

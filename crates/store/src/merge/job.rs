@@ -26,7 +26,7 @@ use crate::shard::leader::Leader;
 use crate::transaction::table::Token;
 
 use crate::flow_control::time_slice::TimeSlice;
-use crate::{JobKind, JobWorker, LockId, LockMode, StoreError, VersionVector, Write, WriteBatch};
+use crate::{JobKind, JobWorker, LockId, LockMode, LockSet, StoreError, VersionVector, Write, WriteBatch};
 
 const CALLS_PER_CLOCK_READ: u32 = 16;
 /// The least and the greatest number of rows that one thread reads between two checks of their size.
@@ -121,6 +121,29 @@ impl JobStep {
             *requested_mode = mode.max(*requested_mode);
         }
         Ok(())
+    }
+
+    /// Like [`Self::request_lock`] for each lock of `set`, in a time that depends on the locks of local calls.
+    pub fn request_locks(&mut self, set: LockSet) -> Result<(), JobAborted> {
+        let append_locks =
+            |state: &mut JobState| state.unstaged_set_locks.extend_from_slice(set.get_list().get_bytes());
+        self.leader.update_job(self.id, append_locks).map_err(|_| JobAborted)?;
+        let entered_locks = self.leader.transactions.borrow().locks.list_entered_locks(&set);
+        entered_locks.into_iter().try_for_each(|(lock, mode)| self.request_lock(lock, mode))?;
+        if set.get_count() > 0 {
+            self.leader.transactions.borrow_mut().locks.publish_set(self.id, set);
+        }
+        Ok(())
+    }
+
+    /// Waits until the job holds all locks of `sets`.
+    pub async fn lock_sets(&mut self, sets: impl IntoIterator<Item = LockSet>) -> Result<(), JobAborted> {
+        sets.into_iter().try_for_each(|set| self.request_locks(set))?;
+        self.wait_for_locks().await.map(drop)
+    }
+
+    pub async fn lock_set(&mut self, set: LockSet) -> Result<(), JobAborted> {
+        self.lock_sets([set]).await
     }
 
     pub fn holds_lock(&self, lock: LockId, least_mode: LockMode) -> bool {
@@ -399,6 +422,8 @@ pub(crate) struct JobState {
     pub(super) staged_part_count: u32,
     /// The first this many locks of the job are staged.
     pub staged_lock_count: usize,
+    /// The encoded locks of its published sets that are not staged.
+    pub unstaged_set_locks: Vec<u8>,
     /// Those that are not staged.
     pub writes: WriteBatch,
 }

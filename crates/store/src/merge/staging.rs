@@ -7,6 +7,7 @@ use pandofs_runtime::probe;
 use tokio::sync::oneshot;
 
 use super::Merges;
+use super::job::JobState;
 use crate::shard::command::{Command, TransactionId};
 use crate::shard::leader::Leader;
 use crate::{LockId, StoreError, WriteBatch};
@@ -24,9 +25,13 @@ fn take_lock_parts(leader: &Leader, id: TransactionId, part_bytes: usize) -> imp
     std::iter::from_fn(move || {
         let mut transactions = leader.transactions.borrow_mut();
         let participant = transactions.participants.get_mut(&id)?;
-        let staged_count = &mut participant.job.as_mut()?.staged_lock_count;
-        let end = Some(*staged_count + part_bytes.div_ceil(size_of::<LockId>()))
-            .filter(|&end| end <= participant.locks.get_count())?;
+        let JobState { staged_lock_count: staged_count, unstaged_set_locks, .. } = participant.job.as_deref_mut()?;
+        let lock_count = part_bytes.div_ceil(size_of::<LockId>());
+        if let Some(start) = unstaged_set_locks.len().checked_sub(lock_count * size_of::<LockId>()) {
+            probe!("store.locks_staged");
+            return Some(Part::Locks(unstaged_set_locks.drain(start..).as_slice().to_vec().into()));
+        }
+        let end = Some(*staged_count + lock_count).filter(|&end| end <= participant.locks.get_count())?;
         probe!("store.locks_staged");
         Some(Part::Locks(participant.locks.encode(std::mem::replace(staged_count, end)..end)))
     })

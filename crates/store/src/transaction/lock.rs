@@ -1,4 +1,7 @@
 //! A shard leader's table of shared and exclusive locks, with a first-in, first-out queue per lock.
+//!
+//! A job can also *publish* a [`LockSet`]. It holds each lock of the set that has no entry in the table, and a request for such a
+//! lock first creates its entry. So the table's size and work depend on the local calls, and not on the size of a merge.
 
 use std::collections::hash_map::Entry;
 use std::num::NonZeroU64;
@@ -10,6 +13,7 @@ use pandofs_types::{LockId, LockMode};
 use smallvec::SmallVec;
 use tokio::sync::oneshot;
 
+use super::lock_set::LockSet;
 use crate::shard::command::TransactionId;
 
 /// The locks of one transaction, as its intent stores them: 8 bytes each, with the lowest bit set if exclusive.
@@ -27,6 +31,10 @@ impl LockList {
 
     pub fn get_count(&self) -> usize {
         self.0.len()
+    }
+
+    pub fn get_bytes(&self) -> &[u8] {
+        self.0.as_flattened()
     }
 
     pub fn encode(&self, indexes: impl SliceIndex<[[u8; 8]], Output = [[u8; 8]]>) -> Bytes {
@@ -54,6 +62,10 @@ struct Lock {
 }
 
 impl Lock {
+    fn new(owner: TransactionId, mode: LockMode) -> Self {
+        Self { mode, holders: [owner].into(), waiters: Vec::new(), pending_value: None }
+    }
+
     fn is_compatible(&self, owner: TransactionId, mode: LockMode) -> bool {
         self.mode.max(mode) == LockMode::Shared || self.holders.iter().all(|&holder| holder == owner)
     }
@@ -74,18 +86,70 @@ pub(crate) enum Acquisition {
     Contended,
 }
 
+struct PublishedSets {
+    owner: TransactionId,
+    sets: Vec<LockSet>,
+    /// Those of their locks that have got an entry since the publication.
+    entered_locks: Vec<LockId>,
+}
+
+impl PublishedSets {
+    fn get_mode(&self, id: LockId) -> Option<LockMode> {
+        self.sets.iter().filter_map(|set| set.get_mode(id)).max()
+    }
+}
+
 #[derive(Default)]
 pub(crate) struct LockTable {
     locks: HashMap<LockId, Lock>,
+    published: Option<PublishedSets>,
 }
 
 impl LockTable {
+    /// The locks of `set` that have an entry.
+    pub fn list_entered_locks(&self, set: &LockSet) -> Vec<(LockId, LockMode)> {
+        if set.get_count() < self.locks.len() {
+            return set.get_list().iterate().filter(|(id, _)| self.locks.contains_key(id)).collect();
+        }
+        self.locks.keys().filter_map(|&id| Some((id, set.get_mode(id)?))).collect()
+    }
+
+    /// `owner` must hold [`LockId::JOB`], and must hold or await each of [`Self::list_entered_locks`].
+    pub fn publish_set(&mut self, owner: TransactionId, set: LockSet) {
+        let published =
+            self.published.get_or_insert(PublishedSets { owner, sets: Vec::new(), entered_locks: Vec::new() });
+        assert_eq!(published.owner, owner, "two jobs publish lock sets");
+        published.sets.push(set);
+    }
+
+    pub fn get_sets(&self, owner: TransactionId) -> &[LockSet] {
+        self.published.as_ref().filter(|published| published.owner == owner).map_or(&[], |published| &published.sets)
+    }
+
+    pub fn release_sets(&mut self, owner: TransactionId) {
+        if let Some(published) = self.published.take_if(|published| published.owner == owner) {
+            published.entered_locks.into_iter().for_each(|id| self.release(id, owner));
+        }
+    }
+
+    /// Creates the entry of a published lock, unless it exists.
+    fn enter_published_lock(&mut self, id: LockId) {
+        if let Some(published) = &mut self.published
+            && let Some(mode) = published.get_mode(id)
+            && let Entry::Vacant(entry) = self.locks.entry(id)
+        {
+            entry.insert(Lock::new(published.owner, mode));
+            published.entered_locks.push(id);
+        }
+    }
+
     /// A new holder never overtakes a waiter. A sole holder may upgrade.
     pub fn try_acquire(&mut self, id: LockId, owner: TransactionId, mode: LockMode) -> Acquisition {
+        self.enter_published_lock(id);
         let lock = match self.locks.entry(id) {
             Entry::Occupied(entry) => entry.into_mut(),
             Entry::Vacant(entry) => {
-                entry.insert(Lock { mode, holders: [owner].into(), waiters: Vec::new(), pending_value: None });
+                entry.insert(Lock::new(owner, mode));
                 return Acquisition::Acquired;
             }
         };
@@ -127,7 +191,10 @@ impl LockTable {
     }
 
     pub fn get_holders(&self, id: LockId) -> Option<(LockMode, &[TransactionId])> {
-        self.locks.get(&id).map(|lock| (lock.mode, lock.holders.as_slice()))
+        self.locks.get(&id).map(|lock| (lock.mode, lock.holders.as_slice())).or_else(|| {
+            let published = self.published.as_ref()?;
+            Some((published.get_mode(id)?, std::slice::from_ref(&published.owner)))
+        })
     }
 
     pub fn get_pending_value(&self, id: LockId) -> Option<NonZeroU64> {
@@ -135,6 +202,7 @@ impl LockTable {
     }
 
     pub fn set_pending_value(&mut self, id: LockId, owner: TransactionId, value: Option<NonZeroU64>) {
+        self.enter_published_lock(id);
         if let Some(lock) =
             self.locks.get_mut(&id).filter(|lock| lock.mode == LockMode::Exclusive && lock.holders[0] == owner)
         {
@@ -143,9 +211,8 @@ impl LockTable {
     }
 
     pub fn is_held_or_awaited_by(&self, id: LockId, owner: TransactionId) -> bool {
-        self.locks.get(&id).is_some_and(|lock| {
-            lock.holders.contains(&owner) || lock.waiters.iter().any(|waiter| waiter.owner == owner)
-        })
+        self.get_holders(id).is_some_and(|(_, holders)| holders.contains(&owner))
+            || self.locks.get(&id).is_some_and(|lock| lock.waiters.iter().any(|waiter| waiter.owner == owner))
     }
 }
 
@@ -173,6 +240,26 @@ mod tests {
         assert!(grant.try_recv().is_ok());
         table.release(LOCK, writer);
         assert!(table.get_holders(LOCK).is_none());
+    }
+
+    #[test]
+    fn published_set_excludes_others_until_it_is_released() {
+        let ([job, call], mut table) = (create_owners(), LockTable::default());
+        let [shared, untouched, free] = [1, 2, 3].map(|object| LockId::new(1, object, 0));
+        table.publish_set(job, LockSet::from_iter([(LOCK, Exclusive), (LOCK, Shared), (shared, Shared)]));
+        table.publish_set(job, LockSet::from_iter([(LOCK, Shared), (untouched, Exclusive)]));
+        assert_eq!(table.get_holders(untouched), Some((Exclusive, [job].as_slice())));
+        assert_eq!(
+            [LOCK, shared, free].map(|lock| table.try_acquire(lock, call, Shared)),
+            [Contended, Acquired, Acquired]
+        );
+        let mut grant = table.enqueue(LOCK, call, Shared);
+        table.release_sets(call);
+        assert!(grant.try_recv().is_err());
+        table.release_sets(job);
+        assert!(grant.try_recv().is_ok());
+        assert_eq!(table.get_holders(shared), Some((Shared, [call].as_slice())));
+        assert_eq!(table.get_holders(untouched), None);
     }
 
     #[test]

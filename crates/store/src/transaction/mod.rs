@@ -4,6 +4,7 @@ pub(crate) mod body;
 mod commit;
 pub(crate) mod execution;
 pub(crate) mod lock;
+pub(crate) mod lock_set;
 mod orphans;
 pub(crate) mod participant;
 pub(crate) mod pending;

@@ -215,7 +215,9 @@ async fn prepare(
         let transactions = &mut *leader.transactions.borrow_mut();
         let participant = transactions.participants.get_mut(&id).expect("the transaction has joined");
         let staged_lock_count = participant.job.as_ref().map_or(0, |job| job.staged_lock_count);
+        let mut set_locks = Vec::new();
         if let Some(job) = participant.job.take() {
+            set_locks = job.unstaged_set_locks;
             let coordinator_writes = std::mem::replace(&mut effects.writes, job.writes);
             effects.writes.append(coordinator_writes);
         }
@@ -223,6 +225,7 @@ async fn prepare(
             (Command::Commit { id, timestamp, effects }, Phase::Committing, ParticipantReply::Committed)
         } else {
             let locks = participant.locks.encode(staged_lock_count..);
+            let locks = if set_locks.is_empty() { locks } else { [&locks[..], &set_locks].concat().into() };
             (Command::Prepare(Intent { proposal, locks, effects }), Phase::Preparing, ParticipantReply::Prepared)
         };
         let applied = leader.try_propose(command);

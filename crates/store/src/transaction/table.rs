@@ -58,6 +58,7 @@ impl TransactionTable {
     pub fn release_locks(&mut self, id: TransactionId) {
         if let Some(participant) = self.participants.get_mut(&id) {
             std::mem::take(&mut participant.locks).iterate().for_each(|(lock, _)| self.locks.release(lock, id));
+            self.locks.release_sets(id);
             participant.watchers.clear();
         }
     }

@@ -30,7 +30,7 @@ use self::table::{LeaseEnd, LeaseTable, Recall, Session};
 use crate::read::Reads;
 use crate::shard::command::{Command, Effects, TransactionId};
 use crate::shard::leader::Leader;
-use crate::transaction::table::Phase;
+use crate::transaction::table::{Phase, TransactionTable};
 use crate::{Application, FIRST_RESERVED_TAG, LockId, LockMode, StoreError, Write};
 
 const LEASE_NANOSECONDS: u64 = LEASE_TIME.as_nanos() as u64;
@@ -105,18 +105,19 @@ impl Leader {
         effects: &Effects,
         application: &dyn Application,
     ) -> Option<LocalBoxFuture<'static, ()>> {
-        let mut transactions = self.transactions.borrow_mut();
-        let (participant, author) = (transactions.participants.get_mut(&id)?, effects.author.as_deref());
+        let TransactionTable { participants, locks, .. } = &mut *self.transactions.borrow_mut();
+        let (participant, author) = (participants.get_mut(&id)?, effects.author.as_deref());
         if participant.job.is_none() && !effects.writes.iter().any(is_cacheable) {
             return None;
         }
         participant.is_announced = true;
+        let set_locks = locks.get_sets(id).iter().flat_map(|set| set.get_list().iterate());
         application.announce_change(
             self.shard,
             PendingChange {
                 author: author.and_then(|author| author.id),
                 may_change_content: participant.job.is_some() || author.is_some_and(|author| author.may_change_content),
-                locks: &mut participant.locks.iterate().map(|(lock, _)| lock),
+                locks: &mut participant.locks.iterate().chain(set_locks).map(|(lock, _)| lock),
             },
         )
     }
@@ -138,14 +139,16 @@ impl Leader {
     /// Returns when no other client caches a row that the joined transaction `id` can change. It may be repeated.
     pub async fn recall_leases(&self, id: TransactionId, effects: &Effects) {
         let awaited_recalls = {
-            let mut transactions = self.transactions.borrow_mut();
+            let transactions = &mut *self.transactions.borrow_mut();
             let Some(participant) = transactions.participants.get_mut(&id) else { return };
             if participant.job.is_none() && !effects.writes.iter().any(is_cacheable) {
                 return;
             }
             participant.is_recalling = true;
-            let (locks, writer) =
-                (participant.locks.iterate(), effects.author.as_ref().and_then(|each| each.lease_writer.as_ref()));
+            let list_leased_locks = |set| self.leases.table.borrow().list_leased_locks(set);
+            let set_locks = Vec::from_iter(transactions.locks.get_sets(id).iter().flat_map(list_leased_locks));
+            let locks = participant.locks.iterate().chain(set_locks);
+            let writer = effects.author.as_ref().and_then(|each| each.lease_writer.as_ref());
             let now = self.runtime.get_monotonic_time();
             let mut recalls = self.leases.table.borrow_mut().recall_keys(locks, writer, now);
             // The table has forgotten these recalls, so the clock must pass them before another writer runs.

@@ -12,7 +12,7 @@ use std::time::Duration;
 use pandofs_runtime::{HashMap, HashSet};
 use tokio::sync::Notify;
 
-use crate::{LeaseKey, LeaseWriter, LockId, LockMode, SessionId};
+use crate::{LeaseKey, LeaseWriter, LockId, LockMode, LockSet, SessionId};
 
 const MAX_SESSION_COUNT: usize = 8192;
 /// A session that reaches this number is closed, and its client starts again with an empty cache.
@@ -220,6 +220,14 @@ impl LeaseTable {
         session.key_count.update(|count| count + 1);
         session.is_closed.update(|is_closed| is_closed || session.key_count.get() >= MAX_SESSION_KEY_COUNT);
         true
+    }
+
+    /// Includes each lock of `set` that has a key. It visits the smaller of `set` and the keys.
+    pub fn list_leased_locks(&self, set: &LockSet) -> Vec<(LockId, LockMode)> {
+        if set.get_count() < self.grants.len() {
+            return set.get_list().iterate().collect();
+        }
+        self.grants.keys().filter_map(|key| Some((key.lock, set.get_mode(key.lock)?))).collect()
     }
 
     /// Recalls the keys of a transaction that holds `locks`. Returns all of their unacknowledged recalls.

@@ -56,6 +56,12 @@ pub trait Application {
     /// ignored.
     fn observe_writes(&self, shard: ShardId, writes: &WriteBatch);
 
+    /// A function that is true for each key whose writes [`Self::observe_writes`] needs on `shard`. A large job can install the
+    /// others as sorted runs, and its observed writes then come in several calls. `None` prevents runs.
+    fn get_observed_key_filter(&self, _shard: ShardId) -> Option<fn(&[u8]) -> bool> {
+        None
+    }
+
     /// Runs on the leader of `shard` before a transaction that writes rows of the application is proposed. That waits for the
     /// result. The function must not call the store.
     fn announce_change(&self, _shard: ShardId, _change: PendingChange) -> Option<LocalBoxFuture<'static, ()>> {

@@ -5,7 +5,7 @@
 use std::cell::Cell;
 use std::time::Duration;
 
-use pandofs_runtime::Runtime;
+use pandofs_runtime::{Runtime, count};
 use serde::{Deserialize, Serialize};
 
 /// Half of the time after which a client tries another replica.
@@ -24,7 +24,9 @@ struct Limit {
 pub(crate) struct Demand {
     /// The transactions since the previous poll.
     pub arrival_count: u64,
-    waiting_count: u64,
+    /// Those of them that have waited for a lock of a job.
+    pub blocked_count: u64,
+    pub waiting_count: u64,
 }
 
 #[derive(Default)]
@@ -32,6 +34,7 @@ pub(crate) struct Admission {
     limit: Cell<Option<Limit>>,
     next_start: Cell<Duration>,
     arrival_count: Cell<u64>,
+    blocked_count: Cell<u64>,
 }
 
 impl Admission {
@@ -43,7 +46,12 @@ impl Admission {
     pub fn take_demand(&self, now: Duration) -> Demand {
         let delay = self.next_start.get().saturating_sub(now);
         let waiting_count = self.limit.get().map_or(0, |limit| (delay.as_secs_f64() * limit.calls_per_second) as u64);
-        Demand { arrival_count: self.arrival_count.take(), waiting_count }
+        Demand { arrival_count: self.arrival_count.take(), blocked_count: self.blocked_count.take(), waiting_count }
+    }
+
+    pub fn record_blocked_call(&self) {
+        count!("calls.blocked_by_job");
+        self.blocked_count.update(|count| count + 1);
     }
 
     pub async fn wait_for_turn(&self, runtime: &dyn Runtime) {

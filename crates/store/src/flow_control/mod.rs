@@ -29,11 +29,22 @@ const NORMAL_LOG_TIME: Duration = Duration::from_millis(100);
 const CHECKPOINT_PAUSE: Duration = Duration::from_millis(500);
 /// So a catch-up continues even if local calls alone saturate the disks.
 const MAX_PAUSE: Duration = Duration::from_secs(1);
+/// Cuts are large while a merge leaves more than this span of one origin's operations. Under sustained overload, `backlog` keeps
+/// the span shorter.
+const LARGE_BACKLOG_SPAN: Duration = Duration::from_secs(4);
+/// Large cuts keep their locks for longer, so they end if more than one in this many local calls has waited for such a lock.
+const CALLS_PER_BLOCKED_CALL: u64 = 200;
+/// Step 0 of a merge fails if it reads this multiple of the write budget, unless the cut cannot shrink.
+const READ_LIMIT_FACTOR: usize = 4;
 
 /// The decisions of the topology leader.
 pub(crate) struct FlowControl {
     options: StoreOptions,
     cut_bytes: usize,
+    /// From 1 to `large_cut_factor`.
+    budget_factor: usize,
+    /// The local calls, and those of them that have waited for a job. Both are halved with each merge.
+    call_counts: (u64, u64),
     backlog: Backlog,
     pause: Option<Duration>,
     /// The sum of all pauses. The clock of `backlog` omits them, because they must not lower the rate of local calls.
@@ -45,6 +56,8 @@ impl FlowControl {
         Self {
             options: options.clone(),
             cut_bytes: options.cut_bytes.0,
+            budget_factor: 1,
+            call_counts: (0, 0),
             backlog: Backlog::default(),
             pause: None,
             paused_time: Duration::ZERO,
@@ -62,9 +75,25 @@ impl FlowControl {
         call_rate.map(|rate| divide_call_rate(rate, demands)).unwrap_or_default()
     }
 
-    /// Whether a cut can have several transactions of one origin on one shard.
-    pub fn can_shrink_cut(&self) -> bool {
-        self.cut_bytes > 1
+    /// What step 0 of a merge may read on one shard. `None` if the cut has at most one transaction of each origin there.
+    pub fn get_read_limit(&self) -> Option<usize> {
+        let factor = READ_LIMIT_FACTOR * self.budget_factor;
+        (self.cut_bytes > 1).then_some(factor * self.options.merge_write_budget)
+    }
+
+    /// Call once for each merge, before its outcome is recorded.
+    pub fn record_demands(&mut self, demands: &[Demand]) {
+        let (call_count, blocked_count) = &mut self.call_counts;
+        *call_count = *call_count / 2 + demands.iter().map(|demand| demand.arrival_count).sum::<u64>();
+        *blocked_count = *blocked_count / 2 + demands.iter().map(|demand| demand.blocked_count).sum::<u64>();
+    }
+
+    fn compute_budget_factor(&self, cut: &Cut) -> usize {
+        let get_span = |(origin, mergeable): (_, u64)| mergeable.saturating_sub(cut.limits.get(origin));
+        let span = Duration::from_nanos(cut.mergeable.iterate().map(get_span).max().unwrap_or(0));
+        let (call_count, blocked_count) = self.call_counts;
+        let is_large = span > LARGE_BACKLOG_SPAN && blocked_count * CALLS_PER_BLOCKED_CALL <= call_count;
+        if is_large { self.options.large_cut_factor } else { 1 }
     }
 
     /// The time for which the last merge leaves the disks to local calls.
@@ -75,20 +104,24 @@ impl FlowControl {
     /// Cuts are sized by the time that the shards work on them, by what they write, and by what that costs the disks. Round
     /// trips and waits for locks do not count, because a smaller cut would not shorten them.
     pub fn record_merge(&mut self, now: Duration, cut: &Cut, totals: JobTotals) {
+        let budget_factor = self.compute_budget_factor(cut);
+        // The cut that follows a large one is already planned.
+        self.budget_factor = budget_factor.max(self.budget_factor / 2);
+        let time_budget = self.options.merge_time_budget * budget_factor as u32;
         let time_factor = match totals.is_checkpoint_overdue {
             true => 0.0,
-            false => self.options.merge_time_budget.div_duration_f64(totals.work_time.max(totals.log_time)),
+            false => time_budget.div_duration_f64(totals.work_time.max(totals.log_time)),
         };
-        let write_factor = self.options.merge_write_budget as f64 / totals.written_bytes as f64;
+        let write_factor = (budget_factor * self.options.merge_write_budget) as f64 / totals.written_bytes as f64;
         // A cut below the limit does not show that a larger one would be merged in time.
-        let (minimum, maximum) = self.options.cut_bytes;
+        let (minimum, maximum) = (self.options.cut_bytes.0, budget_factor * self.options.cut_bytes.1);
         if cut.is_partial() || time_factor.min(write_factor) < 1.0 || (1..minimum).contains(&cut.byte_limit) {
             let scale_limit = |factor: f64| (cut.byte_limit as f64 * factor.min(MAX_CUT_GROWTH)) as usize;
             let time_limit = scale_limit(time_factor.max(0.5)).clamp(minimum, maximum);
             self.cut_bytes = time_limit.min(scale_limit(write_factor)).max(1);
         }
         let min_pause = if totals.is_checkpoint_overdue { CHECKPOINT_PAUSE } else { Duration::ZERO };
-        let pause = totals.log_time.saturating_sub(NORMAL_LOG_TIME).clamp(min_pause, MAX_PAUSE);
+        let pause = totals.log_time.saturating_sub(NORMAL_LOG_TIME * budget_factor as u32).clamp(min_pause, MAX_PAUSE);
         self.pause = (cut.is_partial() && !pause.is_zero()).then_some(pause);
         self.backlog.record_merge(now - self.paused_time, cut, totals);
     }
@@ -133,6 +166,26 @@ mod tests {
         assert_eq!(settle_cut_kib(flow_control, |_| 1), options.cut_bytes.0 >> 10);
         assert_eq!(settle_cut_kib(flow_control, |limit| 2 * limit), 100);
         assert_eq!(settle_cut_kib(flow_control, |_| 1), 100);
+    }
+
+    #[test]
+    fn cuts_are_large_in_a_long_backlog_unless_local_calls_wait_for_them() {
+        for (span_seconds, blocked_count, expected_kib) in [(60, 0, 1000), (1, 0, 250), (60, 10, 250)] {
+            let mut flow_control = FlowControl::new(&StoreOptions::default());
+            let mergeable = VersionVector::from_iter([(SiteId(1), span_seconds * 1_000_000_000)]);
+            for second in 0..20 {
+                let byte_limit = flow_control.get_cut_bytes();
+                let cut = Cut { mergeable: mergeable.clone(), byte_limit, ..Cut::default() };
+                let work_time = Duration::from_millis(byte_limit as u64 >> 10);
+                flow_control.record_demands(&[Demand { arrival_count: 1000, blocked_count, ..Demand::default() }]);
+                flow_control.record_merge(
+                    Duration::from_secs(second),
+                    &cut,
+                    JobTotals { work_time, ..JobTotals::default() },
+                );
+            }
+            assert_eq!(flow_control.get_cut_bytes() >> 10, expected_kib);
+        }
     }
 
     #[test]

@@ -12,31 +12,24 @@ mod service;
 
 pub use horizon::HORIZON_DELAY;
 pub use owners::{RetainedHistory, RetentionOwner, create_retention_write, decode_retention_row, get_retention_range};
-use pandofs_storage::{HistoryTags, KeyRange, WriteId, WriteKind, get_history_range};
+use pandofs_storage::{HistoryTags, KeyRange, Table, WriteId, get_history_range};
 pub use reads::RowsAsOf;
 pub use service::SiteHistory;
 
 use crate::shard::command::TransactionId;
 use crate::{Write, WriteBatch};
 
-/// Passes the key, kind, value and id of each history row of a transaction to `record`. Every path that changes rows with `tags`
-/// must store these.
-pub(crate) fn derive_history(
-    tags: HistoryTags,
-    id: TransactionId,
-    timestamp: u64,
-    writes: &WriteBatch,
-    mut record: impl FnMut(&[u8], WriteKind, &[u8], WriteId),
-) {
-    for (index, write) in (0..).zip(writes.iter().filter(|write| tags.contains_key(write.get_key()))) {
-        let (key, kind, value) = match write {
-            Write::Insert { key, value } => (key, WriteKind::Insert, value),
-            Write::Put { key, value } => (key, WriteKind::Put, value),
-            Write::Delete { key } => (key, WriteKind::Delete, &[][..]),
-            Write::Delta { key, delta } => (key, WriteKind::Delta, delta),
-        };
-        // One process never gives two transactions the same timestamp.
-        record(key, kind, value, WriteId { timestamp, index, writer: id.process });
+/// The id of the first write of a transaction.
+pub(crate) fn create_write_id(id: TransactionId, timestamp: u64) -> WriteId {
+    // One process never gives two transactions the same timestamp.
+    WriteId { timestamp, index: 0, writer: id.process }
+}
+
+/// Stores the history rows of `writes`, and advances `next_id` past them. Every path that changes rows with `tags` must call it.
+pub(crate) fn record_history(table: &Table, tags: HistoryTags, next_id: &mut WriteId, writes: &WriteBatch) {
+    for (key, kind, value) in writes.iter().filter(|write| tags.contains_key(write.get_key())).map(Write::to_parts) {
+        table.record_history(key, kind, value, *next_id);
+        next_id.index += 1;
     }
 }
 

@@ -7,13 +7,15 @@ use std::cell::Cell;
 use std::collections::BTreeMap;
 use std::num::NonZeroU64;
 use std::rc::Rc;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
 use bytes::Bytes;
 use futures_util::FutureExt;
 use futures_util::future::join_all;
-use pandofs_runtime::{HybridClock, count};
-use pandofs_storage::Table;
+use pandofs_runtime::{HybridClock, count, probe};
+use pandofs_storage::{Table, TableReader};
 use pandofs_transport::{ShardId, SiteId};
 use serde::{Deserialize, Serialize};
 use tokio::sync::oneshot;
@@ -28,11 +30,10 @@ use crate::transaction::table::Token;
 use crate::flow_control::time_slice::TimeSlice;
 use crate::{JobKind, JobWorker, LockId, LockMode, LockSet, StoreError, VersionVector, Write, WriteBatch};
 
+const TYPICAL_ROW_BYTES: usize = 128;
 const CALLS_PER_CLOCK_READ: u32 = 16;
 /// The least and the greatest number of rows that one thread reads between two checks of their size.
 const ROWS_PER_READ: (usize, usize) = (256, 2048);
-/// Step 0 of a merge fails if it reads this multiple of `merge_write_budget`, unless the cut cannot shrink.
-const READ_LIMIT_FACTOR: usize = 4;
 
 /// The job lost its coordinator, or this node lost the shard.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -91,6 +92,8 @@ pub struct JobStep {
     slice: Rc<TimeSlice>,
     call_count: u32,
     pool: ComputePool,
+    /// See [`crate::StoreOptions::min_run_bytes`].
+    min_run_bytes: usize,
     lock_wait_time: Duration,
     /// Shared with [`JobState::progress_time`].
     progress_time: Rc<Cell<Duration>>,
@@ -256,6 +259,9 @@ impl JobStep {
 
     /// Reads `keys` like [`Self::get_table`], but without blocking the event loop on the engine.
     pub async fn read_rows(&mut self, keys: Vec<Bytes>) -> Result<Vec<Option<Bytes>>, JobAborted> {
+        if self.pool.thread_count > 0 && keys.len() * TYPICAL_ROW_BYTES > self.min_run_bytes {
+            return self.read_rows_from_snapshot(keys).await;
+        }
         let (mut values, mut keys, mut row_count) = (Vec::with_capacity(keys.len()), keys.into_iter(), ROWS_PER_READ.0);
         while keys.len() > 0 {
             let batch = self.read_batch(keys.by_ref().take(row_count * self.get_part_count())).await?;
@@ -265,6 +271,27 @@ impl JobStep {
             values.extend(batch);
             row_count = ROWS_PER_READ.1.min(2 * row_count);
         }
+        Ok(values)
+    }
+
+    /// Reads on worker threads alone. They stop once they have exceeded `readable_bytes`.
+    async fn read_rows_from_snapshot(&mut self, keys: Vec<Bytes>) -> Result<Vec<Option<Bytes>>, JobAborted> {
+        probe!("store.rows_read_from_snapshot");
+        let (reader, byte_limit) = (self.leader.table.create_reader(), self.readable_bytes.ok_or(JobAborted)?);
+        let (keys, read_bytes) = (Arc::new(keys), Arc::new(AtomicUsize::new(0)));
+        let (key_count, part_size) = (keys.len(), keys.len().div_ceil(self.get_part_count()).max(1));
+        let read_part = |start| {
+            let (reader, keys, read_bytes) = (reader.clone(), keys.clone(), read_bytes.clone());
+            move || read_part(&reader, &keys[start..key_count.min(start + part_size)], &read_bytes, byte_limit)
+        };
+        let reads = Vec::from_iter((0..key_count).step_by(part_size).map(read_part));
+        // The last worker thread frees them.
+        drop((keys, reader));
+        let parts = self.run_computations(reads).await?;
+        self.readable_bytes = byte_limit.checked_sub(read_bytes.load(Ordering::Relaxed));
+        self.readable_bytes.ok_or(JobAborted)?;
+        let mut values = Vec::with_capacity(key_count);
+        parts.into_iter().for_each(|part| values.extend(part));
         Ok(values)
     }
 
@@ -338,6 +365,17 @@ impl JobStep {
     }
 }
 
+/// The values of `keys`. It adds their size to `read_bytes`, and stops early if that exceeds `byte_limit`.
+fn read_part(reader: &TableReader, keys: &[Bytes], read_bytes: &AtomicUsize, byte_limit: usize) -> Vec<Option<Bytes>> {
+    let mut values = Vec::with_capacity(keys.len());
+    for keys in keys.chunks(ROWS_PER_READ.0).take_while(|_| read_bytes.load(Ordering::Relaxed) <= byte_limit) {
+        values.extend(keys.iter().map(|key| reader.get(key)));
+        read_bytes
+            .fetch_add(values[values.len() - keys.len()..].iter().flatten().map(Bytes::len).sum(), Ordering::Relaxed);
+    }
+    values
+}
+
 /// Orders the jobs of a site: the topology leader's term, and a sequence within it.
 pub(crate) type Epoch = (u64, u64);
 
@@ -357,8 +395,8 @@ pub(crate) struct JobDescription {
     /// The cut of a merge.
     pub interval: Interval,
     pub has_backlog: bool,
-    /// Whether a failure of this merge leads to a smaller cut.
-    pub can_shrink: bool,
+    /// Step 0 fails if it reads more bytes on one shard, so that the merge is repeated with a smaller cut.
+    pub read_limit: Option<usize>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -383,7 +421,7 @@ pub(crate) struct JobTotals {
     pub call_counts: CallCounts,
     /// The time of the steps, without waits for locks and messages. Each step counts on its slowest shard.
     pub work_time: Duration,
-    /// The size of the writes of the shard that has most.
+    /// The logged size of the writes of the shard that has most.
     pub written_bytes: usize,
     /// The waits for the logs of the shards: for staged parts on the slowest one, and for the commit.
     pub log_time: Duration,
@@ -415,7 +453,7 @@ pub(crate) struct JobState {
     /// When the running step was last seen working. [`Duration::MAX`] while it computes on another thread.
     pub(super) progress_time: Rc<Cell<Duration>>,
     input_bytes: usize,
-    written_bytes: usize,
+    staged_bytes: usize,
     is_offloaded: bool,
     worker: Option<Box<dyn JobWorker>>,
     pub(super) commit_hook: Option<CommitHook>,
@@ -481,7 +519,6 @@ impl Merges {
             state.input_bytes.max(if state.is_offloaded { self.shards.options.min_offloaded_bytes } else { 0 })
         })?;
         self.job_slice.renew_if_used_up(&*leader.runtime);
-        let read_limit = READ_LIMIT_FACTOR * self.shards.options.merge_write_budget;
         let mut step = JobStep {
             index,
             has_backlog: job.has_backlog,
@@ -495,15 +532,25 @@ impl Merges {
             slice: self.job_slice.clone(),
             call_count: 0,
             pool: self.create_pool(input_bytes),
+            min_run_bytes: self.shards.options.min_run_bytes,
             lock_wait_time: Duration::ZERO,
             progress_time,
-            readable_bytes: Some(if index == 0 && job.can_shrink { read_limit } else { usize::MAX }),
+            readable_bytes: Some(job.read_limit.filter(|_| index == 0).unwrap_or(usize::MAX)),
         };
         step.progress_time.set(leader.runtime.get_monotonic_time());
         step.lock(LockId::JOB, LockMode::Exclusive).await.map_err(|_| StoreError::Aborted)?;
         if worker.run_step(&mut step).await.is_err() {
             return Err(if step.readable_bytes.is_some() { StepError::Aborted } else { StepError::CutTooLarge });
         }
+        leader.update_job(job.id, |state| {
+            state.worker = Some(worker);
+            state.writes.append(step.writes);
+        })?;
+        let writes = self.take_stageable_writes(leader, job.id).await?;
+        totals.written_bytes = leader.update_job(job.id, |state| {
+            state.staged_bytes += writes.get_byte_count();
+            state.staged_bytes + state.writes.get_byte_count()
+        })?;
         totals.work_time = leader.runtime.get_monotonic_time() - start - step.lock_wait_time;
         if leader.shard == ShardId::TOPOLOGY {
             count!("merges.topology_work_us", time: totals.work_time);
@@ -512,14 +559,8 @@ impl Merges {
             count!("merges.data_work_us", time: totals.work_time);
             count!("merges.data_lock_wait_us", time: step.lock_wait_time);
         }
-        totals.written_bytes = leader.update_job(job.id, |state| {
-            state.worker = Some(worker);
-            state.written_bytes += step.writes.get_byte_count();
-            state.writes.append(step.writes);
-            state.written_bytes
-        })?;
         let staging_start = leader.runtime.get_monotonic_time();
-        self.stage_writes(leader, job.id).await?;
+        self.stage_writes(leader, job.id, writes).await?;
         totals.log_time = leader.runtime.get_monotonic_time() - staging_start;
         totals.is_checkpoint_overdue = self.shards.consensus.is_checkpoint_overdue();
         // This only starts the recalls. Most have ended when the `Prepare` waits for them.

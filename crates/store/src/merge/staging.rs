@@ -8,6 +8,7 @@ use tokio::sync::oneshot;
 
 use super::Merges;
 use super::job::JobState;
+use super::runs::build_run;
 use crate::shard::command::{Command, TransactionId};
 use crate::shard::leader::Leader;
 use crate::{LockId, StoreError, WriteBatch};
@@ -15,9 +16,22 @@ use crate::{LockId, StoreError, WriteBatch};
 /// The longest wait for a checkpoint before each part of a job that exceeds its write budget.
 const MAX_CHECKPOINT_WAIT: Duration = Duration::from_millis(500);
 
+/// An encoded run, which can be empty, and the writes that follow it.
+pub(super) struct StageableWrites {
+    run: Bytes,
+    rows: WriteBatch,
+}
+
+impl StageableWrites {
+    pub fn get_byte_count(&self) -> usize {
+        self.run.len() + self.rows.get_byte_count()
+    }
+}
+
 enum Part {
     Writes(WriteBatch),
     Locks(Bytes),
+    Run { fragment: Bytes, is_last: bool },
 }
 
 /// The whole parts of the locks of the job `id` that are not staged yet.
@@ -38,16 +52,48 @@ fn take_lock_parts(leader: &Leader, id: TransactionId, part_bytes: usize) -> imp
 }
 
 impl Merges {
-    /// Stages the writes of the job `id`, if they exceed `max_unstaged_bytes`, and its locks. At most two parts precede a local
-    /// call in the log. Nothing waits for the last two, which the `Prepare` follows there.
-    pub(super) async fn stage_writes(&self, leader: &Leader, id: TransactionId) -> Result<(), StoreError> {
-        let options = &self.shards.options;
-        let writes = leader.update_job(id, |state| {
-            (state.writes.get_byte_count() > options.max_unstaged_bytes).then(|| std::mem::take(&mut state.writes))
+    /// Takes the writes of the job `id` if they exceed `max_unstaged_bytes`. From `min_run_bytes` on, a worker thread turns most
+    /// of them into a run.
+    pub(super) async fn take_stageable_writes(
+        &self,
+        leader: &Leader,
+        id: TransactionId,
+    ) -> Result<StageableWrites, StoreError> {
+        let (options, application) = (&self.shards.options, self.shards.get_application());
+        let (rows, progress_time) = leader.update_job(id, |state| {
+            let is_due = state.writes.get_byte_count() > options.max_unstaged_bytes;
+            (
+                if is_due { std::mem::take(&mut state.writes) } else { WriteBatch::default() },
+                state.progress_time.clone(),
+            )
         })?;
+        let filter = application.get_observed_key_filter(leader.shard);
+        let Some(is_observed) = filter.filter(|_| rows.get_byte_count() > options.min_run_bytes) else {
+            return Ok(StageableWrites { run: Bytes::new(), rows });
+        };
+        let history_tags = application.get_history_tags();
+        progress_time.set(Duration::MAX);
+        let (run, rows) = leader.runtime.run_blocking(move || build_run(&rows, is_observed, history_tags)).await;
+        progress_time.set(leader.runtime.get_monotonic_time());
+        Ok(StageableWrites { run: run.map(|run| run.to_bytes()).unwrap_or_default(), rows })
+    }
+
+    /// Stages `writes` and the locks of the job `id`. At most two parts precede a local call in the log. Nothing waits for the
+    /// last two, which the `Prepare` follows there.
+    pub(super) async fn stage_writes(
+        &self,
+        leader: &Leader,
+        id: TransactionId,
+        StageableWrites { run, rows }: StageableWrites,
+    ) -> Result<(), StoreError> {
+        let options = &self.shards.options;
         let mut unapplied: [Option<oneshot::Receiver<()>>; 2] = [None, None];
-        let writes = writes.unwrap_or_default();
-        let parts = writes.split_into_parts(options.job_part_bytes).map(Part::Writes);
+        let fragment_count = run.len().div_ceil(options.job_part_bytes);
+        let fragments = run.chunks(options.job_part_bytes).zip(1..).map(|(fragment, number)| Part::Run {
+            fragment: run.slice_ref(fragment),
+            is_last: number == fragment_count,
+        });
+        let parts = fragments.chain(rows.split_into_parts(options.job_part_bytes).map(Part::Writes));
         for (index, part) in parts.chain(take_lock_parts(leader, id, options.job_part_bytes)).enumerate() {
             let slot = &mut unapplied[index % 2];
             if let Some(applied) = slot.take() {
@@ -68,6 +114,7 @@ impl Merges {
             })?;
             *slot = Some(leader.try_propose(match part {
                 Part::Writes(writes) => Command::Stage { id, part_index, writes },
+                Part::Run { fragment, is_last } => Command::StageRun { id, part_index, fragment, is_last },
                 Part::Locks(locks) => Command::StageLocks { id, part_index, locks },
             })?);
         }

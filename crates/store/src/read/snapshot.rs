@@ -19,6 +19,7 @@ use super::Reads;
 use crate::history::skip_history;
 use crate::shard::command::TransactionId;
 use crate::shard::leader::Leader;
+use crate::shard::staged::WritePart;
 use crate::{Row, StoreError, Write, WriteBatch};
 
 const MAX_OPEN_SNAPSHOTS: usize = 1024;
@@ -67,9 +68,10 @@ pub(crate) struct OpenSnapshots {
 }
 
 impl OpenSnapshots {
-    pub fn record_commit(&mut self, id: TransactionId, timestamp: u64, writes: &WriteBatch) {
+    pub fn record_commit(&mut self, id: TransactionId, timestamp: u64, parts: &[WritePart]) {
         for Recording { range, commits } in self.recordings.values_mut() {
-            let writes: WriteBatch = writes.iter().filter(|write| range.contains(write.get_key())).collect();
+            let mut writes = WriteBatch::default();
+            parts.iter().for_each(|part| writes.append(part.list_writes(range)));
             if !writes.is_empty() {
                 commits.push((id, timestamp, writes));
             }

@@ -105,6 +105,13 @@ pub(crate) enum Command {
     DeleteReceipt((ShardId, u64)),
     /// Expires all other timestamps. Raises the ceiling to the horizon, so that no later leader commits below it.
     LimitRetention(Retention),
+    /// Like `Stage`, for a fragment of an encoded `PreparedRun`. The fragments of a run are consecutive parts.
+    StageRun {
+        id: TransactionId,
+        part_index: u32,
+        fragment: Bytes,
+        is_last: bool,
+    },
 }
 
 #[cfg(test)]

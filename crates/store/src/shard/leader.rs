@@ -269,6 +269,7 @@ impl Leader {
             | Command::LimitRetention(_)
             | Command::Stage { .. }
             | Command::StageLocks { .. }
+            | Command::StageRun { .. }
             | Command::DeleteSessions(_)
             | Command::StoreDamage(_)
             | Command::RaiseClockLead(_)

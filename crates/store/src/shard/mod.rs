@@ -7,6 +7,7 @@ pub(crate) mod receipts;
 pub(crate) mod replica;
 pub(crate) mod rollback;
 pub(crate) mod rows;
+pub(crate) mod staged;
 pub(crate) mod write;
 
 use std::cell::{OnceCell, RefCell};

@@ -6,6 +6,7 @@
 use std::fmt;
 
 use bytes::Bytes;
+use pandofs_storage::WriteKind;
 use serde::de::Error;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
@@ -51,6 +52,18 @@ impl<B> Write<B> {
             Self::Put { key, value } => Write::Put { key: convert(key), value: convert(value) },
             Self::Delete { key } => Write::Delete { key: convert(key) },
             Self::Delta { key, delta } => Write::Delta { key: convert(key), delta: convert(delta) },
+        }
+    }
+}
+
+impl<'a> Write<&'a [u8]> {
+    /// The key, the kind, and the value or delta.
+    pub(crate) fn to_parts(self) -> (&'a [u8], WriteKind, &'a [u8]) {
+        match self {
+            Self::Insert { key, value } => (key, WriteKind::Insert, value),
+            Self::Put { key, value } => (key, WriteKind::Put, value),
+            Self::Delete { key } => (key, WriteKind::Delete, &[]),
+            Self::Delta { key, delta } => (key, WriteKind::Delta, delta),
         }
     }
 }

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use futures_util::future::{OptionFuture, join};
-use pandofs_runtime::{count, probe};
+use pandofs_runtime::probe;
 use pandofs_transport::{Service, ShardId};
 use serde::{Deserialize, Serialize};
 
@@ -179,7 +179,9 @@ async fn acquire(
             transactions.job.is_some_and(|job| transactions.locks.is_held_or_awaited_by(lock, job))
         };
         let is_free = leader.try_lock(id, lock, mode)?;
-        count!("calls.blocked_by_job", !is_free && wait.may_wait_for_job && is_blocked_by_job());
+        if !is_free && wait.may_wait_for_job && is_blocked_by_job() {
+            leader.admission.record_blocked_call();
+        }
         let is_locked = is_free
             || (wait.may_wait_for_job || !is_blocked_by_job())
                 && leader.runtime.run_with_timeout(wait.timeout, leader.wait_for_lock(id, lock, mode)).await

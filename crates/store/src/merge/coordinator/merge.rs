@@ -25,6 +25,8 @@ impl Coordinator {
             // Its limits count operations that are merged by now.
             return self.poller.request_poll();
         }
+        let demands = Vec::from_iter(poll.reports.iter().map(|report| report.demand));
+        self.flow_control.record_demands(&demands);
         if merged.covers(&cut.through) {
             self.flow_control.record_merge(start, &cut, JobTotals::default());
         } else {
@@ -47,7 +49,6 @@ impl Coordinator {
         }
         let mut directive = self.poller.directive.borrow_mut();
         (directive.cut_start, directive.cut_bytes) = (merged, self.flow_control.get_cut_bytes());
-        let demands = Vec::from_iter(poll.reports.iter().map(|report| report.demand));
         directive.call_rates = self.flow_control.compute_call_rates(&demands);
         drop(directive);
         self.poller.position.borrow_mut().received = received;

@@ -141,6 +141,7 @@ impl Poller {
         if let (Some(poll), Some(Some(skipped))) = (&mut result, self.result.take()) {
             for (report, skipped) in poll.reports.iter_mut().zip(skipped.reports) {
                 report.demand.arrival_count += skipped.demand.arrival_count;
+                report.demand.blocked_count += skipped.demand.blocked_count;
             }
         }
         self.result.replace(Some(result));

@@ -83,7 +83,7 @@ impl Coordinator {
                 kind,
                 interval: (after, state.merged.clone()),
                 has_backlog: false,
-                can_shrink: kind == JobKind::Merge && self.flow_control.can_shrink_cut(),
+                read_limit: self.flow_control.get_read_limit().filter(|_| kind == JobKind::Merge),
             },
             point_changes: self.take_point_changes(),
             state,

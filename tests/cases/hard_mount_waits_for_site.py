@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
 """All nodes of the site are killed for 25 s, while processes on two `hard` mounts stream, append, create, lock, read uncached
-data and fault in a mapping. Right outcome: no call fails, and each has taken effect once."""
+data, call `statfs` and fault in a mapping. Right outcome: no call fails, and each has taken effect once."""
 
 import fcntl
 import mmap
@@ -62,12 +62,16 @@ def read_input(mount: Path) -> None:
         repeat_step(check_block)
 
 
+def query_capacity(mount: Path) -> None:
+    repeat_step(lambda _: os.statvfs(mount))
+
+
 def check_jobs(work_directory: Path) -> Result:
     cluster = Cluster(work_directory, "--sites 1 --shards 2 --mounts 2 --mount-options hard")
     mounts, nodes = [cluster.get_mount("austin", index) for index in range(2)], list(cluster.get_node_pids())
     (mounts[0] / "input").write_bytes(b"".join(bytes([index]) + BLOCK[1:] for index in range(STEP_COUNT)))
     (mounts[0] / "counter").write_bytes(b"%08d" % 0)
-    jobs = [(stream_file, mounts[0]), (create_directories, mounts[0]), (read_input, mounts[1])]
+    jobs = [(stream_file, mounts[0]), (create_directories, mounts[0]), (read_input, mounts[1]), (query_capacity, mounts[1])]
     jobs += [(job, mount) for job in (append_lines, increment_counter) for mount in mounts]
     with ProcessPoolExecutor(len(jobs), PROCESS_CONTEXT) as executor:
         futures = {f"{job.__name__} on {mount.name}": executor.submit(job, mount) for job, mount in jobs}

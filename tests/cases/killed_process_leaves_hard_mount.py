@@ -14,6 +14,7 @@ BLOCKED_SECONDS, EXIT_TIMEOUT_SECONDS = 16, 12
 PROGRAMS = {
     "mkdir": ("", "os.mkdir('new')"),
     "stat": ("", "os.stat('file')"),
+    "statfs": ("", "os.statvfs('.')"),
     "listing": ("", "os.listdir('.')"),
     "read": ("file = os.open('file', os.O_RDONLY)", "os.read(file, 100)"),
     "write": ("file = os.open('file', os.O_WRONLY)", "[os.write(file, os.urandom(1 << 20)) for _ in range(500)]"),

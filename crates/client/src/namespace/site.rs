@@ -6,7 +6,7 @@ use pandofs_runtime::disk::DiskUsage;
 use pandofs_transport::ShardId;
 
 use crate::error::expect_reply;
-use crate::{BlockingHolder, Client, Error, Statistics};
+use crate::{BlockingHolder, ChunkError, Client, Error, Statistics};
 
 impl Client {
     /// The sum over all shards, which are not read at one instant.
@@ -30,8 +30,19 @@ impl Client {
         Ok(try_join_all(shards.map(list_holders)).await?.concat())
     }
 
-    /// The capacity for file data, after replication.
+    /// The capacity for file data, after replication. While no node answers, it waits like any other call.
     pub async fn get_disk_usage(&self) -> Result<DiskUsage, Error> {
-        Ok(self.shared.chunks.get_site_usage().await?)
+        let runtime = self.get_runtime();
+        let deadline = runtime.get_monotonic_time() + self.get_call_timeout();
+        self.wait_for_data(async {
+            loop {
+                match self.shared.chunks.get_site_usage().await {
+                    Err(ChunkError::NoQuorum) if runtime.get_monotonic_time() < deadline => {}
+                    result => return result,
+                }
+                runtime.sleep(self.get_timeouts().retry_delay).await;
+            }
+        })
+        .await
     }
 }

@@ -175,7 +175,7 @@ impl Client {
         self.shared.open_files.is_same_process.get_or_init(|| is_same_process);
     }
 
-    pub(super) fn get_timeouts(&self) -> ClientTimeouts {
+    pub(crate) fn get_timeouts(&self) -> ClientTimeouts {
         let (timeouts, call_timeout) = (self.shared.open_files.timeouts.get(), self.get_call_timeout());
         // An outage also stops the queues.
         ClientTimeouts { queue: timeouts.queue + call_timeout.saturating_sub(DEFAULT_CALL_TIMEOUT), ..timeouts }

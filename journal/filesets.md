@@ -35,6 +35,12 @@ current one refuses. Sequential calls then stop exactly at a small quota, and ca
 Refusing only at the commit would discard up to 64 MiB that `write` had accepted, and a shell ignores the error of `close`. So the reply to an open tells the client
 up to which size it need not ask.
 
+At first the node still refused a commit beyond the quota. Four parallel `dd` into 10 MiB had each been promised the whole room, so only 2.6 MiB was
+stored, and two files were empty. The refused edits also failed their user's changes in all other filesets, by the rule of write order. Exempting them
+from that rule would have kept the loss. So an accepted edit is now always saved: a refusal only tells the client that the file has a quota, and
+it repeats the commit with `may_exceed_quota`. To keep the excess small, a file uses an eighth of the room on one answer, and a mount saves its other growing
+files before it uses room that they may need. The same four `dd` then stored 10.00 MiB.
+
 ## Policies
 
 Hidden extended attributes of the top directory would have replicated for free, but only one shard would know them, and 4,000 user quotas would
@@ -47,5 +53,6 @@ two writers. The root fileset has no writer, so that calls outside filesets take
 
 - `--priority low` and `--snapshots off` are refused. Each needs a further `PolicySetting`. Attachments would have to carry the fileset, and the collector to ignore history rows by it.
 - A measurement returns the counters of all users of a fileset. With thousands of users on many shards it should return the total and the users with quotas.
+- A handover does not recall the unsaved edits of the previous writer, so they fail, and block their user's other changes. It would need the delegations of a fileset.
 - The `Policy` rows of a deleted fileset are never purged.
 - A mount that has a file open for reading can open it for writing at a site that is not the writer. The first `write` then gets `EROFS`. `access` does not consider the writer.

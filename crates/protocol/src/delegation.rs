@@ -183,6 +183,9 @@ pub struct NewVersion {
     /// Whether empty content may use the reserve of a full disk. A client sets it only after [`Error::MetadataDiskFull`], and
     /// so knows that it must not buffer the writes that follow.
     pub may_use_reserve: bool,
+    /// Whether no quota applies. A client sets it for the edits that it had accepted before [`Error::QuotaExceeded`], and then
+    /// refuses further ones itself.
+    pub may_exceed_quota: bool,
     /// If set, the commit fails with [`Error::LocksLost`] unless this holder still has locks.
     pub lock_holder: Option<LockRegistration>,
     /// Set together with the content, which saves `cp -p` a call.

@@ -53,6 +53,8 @@ pub(super) struct Buffer {
     pub has_passed_probe: Cell<bool>,
     /// Set from the refusal of a truncation to zero on full disks until a commit of data.
     pub is_below_reserve: Cell<bool>,
+    /// Set from the refusal of a commit by a quota until the next commit.
+    pub may_exceed_quota: Cell<bool>,
     /// Whether this client has changed locks by itself under the delegation.
     pub has_used_lock_authority: Cell<bool>,
     /// A call by name has shown the application a version that the buffer has not examined.
@@ -135,6 +137,7 @@ impl Buffer {
             has_edits_in_base: Cell::new(false),
             has_passed_probe: Cell::new(false),
             is_below_reserve: Cell::new(false),
+            may_exceed_quota: Cell::new(false),
             has_used_lock_authority: Cell::new(false),
             is_other_version_reported: Cell::new(false),
             recall_lock: Mutex::new(()),

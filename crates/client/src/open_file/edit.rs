@@ -61,7 +61,7 @@ impl Edit<'_> {
 
     fn check_new_size(&self, size: u64) -> Result<(), Error> {
         let is_refused = self.size_limit.is_some_and(|limit| size > limit.max(self.file.get_size()));
-        if is_refused { Err(self.file.report_refusal(NamespaceError::QuotaExceeded.into())) } else { Ok(()) }
+        if is_refused { Err(NamespaceError::QuotaExceeded.into()) } else { Ok(()) }
     }
 
     fn apply_change(&mut self, kind: EditKind, change: impl FnOnce() -> Result<(), ChunkError>) -> Result<(), Error> {
@@ -98,6 +98,16 @@ impl File {
     /// edit removes: it ends at `u64::MAX` for a change of size, is [`APPEND`] for an append, and is empty at the new size for an
     /// extension.
     pub async fn start_edit(&self, replaced: Range<u64>, level: Level) -> Result<Edit<'_>, Error> {
+        self.start_growing_edit(describe_growth(&replaced), replaced, level).await
+    }
+
+    /// The edit ends at most `growth_length` bytes after `growth_offset`, or after the end of the file.
+    async fn start_growing_edit(
+        &self,
+        (growth_offset, growth_length): (Option<u64>, u64),
+        replaced: Range<u64>,
+        level: Level,
+    ) -> Result<Edit<'_>, Error> {
         if !self.is_writable() {
             return Err(Error::WrongAccessMode);
         }
@@ -109,7 +119,6 @@ impl File {
             .await
             .inspect_err(|&error| self.record_reported_error(error))?;
         let (mut fetched_base, mut needs_change, mut size_limit) = (None, false, None);
-        let (growth_offset, growth_length) = describe_growth(&replaced);
         loop {
             let waiter = buffer.wait_for_level(&caller, level.max(Level::Write)).await?;
             let base = Some(buffer.base_change_count.get());
@@ -123,7 +132,7 @@ impl File {
                 needs_change = true;
             } else if size_limit.is_none() && buffer.shared.needs_size_limit(growth_offset, growth_length) {
                 drop(waiter);
-                let result = Box::pin(buffer.fetch_size_limit(&caller)).await;
+                let result = Box::pin(buffer.fetch_size_limit(&caller, growth_offset, growth_length)).await;
                 size_limit = Some(result.map_err(|error| self.report_refusal(error))?);
             } else if !buffer.editor.is_dirty()
                 && buffer.editor.may_lack_chunks()
@@ -291,7 +300,11 @@ impl File {
         self.client.wait_for_data(self.buffer.editor.wait_for_capacity()).await?;
         // The version is complete, so other sites need not keep its predecessor as they do for a rewrite.
         let replace = || self.buffer.editor.set_size(0).and_then(|()| self.buffer.editor.stage_write(Some(0), data));
-        self.run_edit(WHOLE_FILE, |edit| edit.apply_change(EditKind::Write, replace)).await
+        let size = data.len() as u64;
+        let mut edit = self.start_growing_edit((Some(0), size), WHOLE_FILE, Level::Write).await?;
+        edit.check_new_size(size)?;
+        edit.apply_change(EditKind::Write, replace)?;
+        edit.finish().await
     }
 
     async fn run_edit(

@@ -18,9 +18,7 @@ impl Buffer {
     pub fn observe_error(self: &Rc<Self>, error: Error) {
         match error {
             Error::Namespace(NamespaceError::LocksLost) => self.get_locks().forget_locks(),
-            Error::Namespace(NamespaceError::QuotaExceeded | NamespaceError::NotWriter) => {
-                self.shared.set_unchecked_size(Some(0))
-            }
+            Error::Namespace(NamespaceError::NotWriter) => self.shared.set_unchecked_size(Some(0)),
             Error::Namespace(NamespaceError::InodeReused) => self.fence_handles(error),
             _ => {}
         }
@@ -84,7 +82,7 @@ impl Buffer {
         probe!("client.fenced_edits_copied");
         loop {
             let mut version = self.describe_version(batch, &self.editor.flush().await?);
-            (version.target, version.lock_holder) = (CommitTarget::ConflictCopy, None);
+            (version.target, version.lock_holder, version.may_exceed_quota) = (CommitTarget::ConflictCopy, None, true);
             let commit = FileCommit {
                 file: self.get_reference(),
                 epoch: Epoch(0),

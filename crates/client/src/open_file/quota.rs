@@ -1,6 +1,6 @@
 //! Refuses an edit that would exceed a quota, so that `write` reports it and the bytes before it can be saved.
 //!
-//! The node decides at the commit. Several files that grow at once can therefore still be refused there.
+//! An accepted edit is always saved. If a quota refuses its commit, that only makes the later edits of the file ask first.
 
 use std::ops::Range;
 use std::sync::atomic::Ordering;
@@ -10,7 +10,7 @@ use pandofs_protocol::{Call, FilesetCall};
 use super::acquisition::Caller;
 use super::buffer::Buffer;
 use super::shared_file::SharedBuffer;
-use super::{APPEND, File};
+use super::{APPEND, Barrier, File};
 use crate::Error;
 use crate::error::expect_reply;
 
@@ -18,6 +18,8 @@ use crate::error::expect_reply;
 const ASSUMED_APPEND_BYTES: u64 = 1 << 20;
 /// A file grows by at most this much on one answer, because other files use the same room.
 const CHECK_INTERVAL_BYTES: u64 = 64 << 20;
+/// It also uses at most this fraction of the room.
+const ROOM_DIVISOR: u64 = 8;
 
 impl SharedBuffer {
     /// See [`OpenFile::unchecked_size`](pandofs_protocol::OpenFile::unchecked_size).
@@ -55,19 +57,42 @@ impl File {
 }
 
 impl Buffer {
-    /// The largest size that the quotas now allow. Fails if this site is not the writer of the fileset.
-    pub async fn fetch_size_limit(&self, caller: &Caller) -> Result<u64, Error> {
+    /// The largest size that the quotas now allow, for a write of `length` bytes at `offset` or at the end. Fails if this site is
+    /// not the writer of the fileset.
+    pub async fn fetch_size_limit(&self, caller: &Caller, offset: Option<u64>, length: u64) -> Result<u64, Error> {
+        let mut limit = self.request_size_limit(caller).await?;
+        // The node counts only saved bytes, and only the node knows which files share a quota.
+        let (other_growth, end) = (self.sum_other_growth(), offset.unwrap_or(self.editor.get_size()));
+        if other_growth > 0 && end.saturating_add(length).saturating_add(other_growth) > limit {
+            caller.client.wait_for_barrier(Barrier::for_change(None).with_stores(false)).await?;
+            limit = self.request_size_limit(caller).await?;
+        }
+        let size = self.editor.get_size();
+        let share = limit.saturating_sub(size).saturating_sub(self.sum_other_growth()) / ROOM_DIVISOR;
+        self.shared.set_unchecked_size((limit != u64::MAX).then_some(size + share.min(CHECK_INTERVAL_BYTES)));
+        Ok(limit)
+    }
+
+    async fn request_size_limit(&self, caller: &Caller) -> Result<u64, Error> {
         let call = Call::Fileset(FilesetCall::GetSizeLimit { inode: self.get_inode() });
-        let limit = loop {
+        loop {
             // The node reads the stored size and then the usage, so a commit between those would count twice.
             let (was_committing, change_count) = (self.is_committing.get(), self.base_change_count.get());
             let limit = expect_reply!(caller.client.send_call(call.clone()).await?, SizeLimit)?;
             if self.base_change_count.get() == change_count && was_committing == self.is_committing.get() {
-                break limit;
+                return Ok(limit);
             }
-        };
-        let next_check = self.editor.get_size().saturating_add(CHECK_INTERVAL_BYTES);
-        self.shared.set_unchecked_size((limit != u64::MAX).then_some(limit.min(next_check)));
-        Ok(limit)
+        }
+    }
+
+    /// The unsaved bytes that this client has added to its other files under a quota.
+    fn sum_other_growth(&self) -> u64 {
+        let table = self.get_table();
+        let mut others = table.list_members(&table.dirty_ids, |buffer| buffer.lock_state().is_dirty());
+        others.retain(|other| {
+            other.id != self.id && other.is_savable() && other.shared.unchecked_size.load(Ordering::Relaxed) != u64::MAX
+        });
+        let sizes = others.iter().map(|other| (other.editor.get_size(), other.lock_state().get_base().size));
+        sizes.map(|(size, saved_size)| size.saturating_sub(saved_size)).fold(0, u64::saturating_add)
     }
 }

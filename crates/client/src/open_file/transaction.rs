@@ -165,6 +165,7 @@ impl Member {
             buffer.follow_inode(attributes);
             buffer.origin.is_delegation_unverified.set(false);
             buffer.is_below_reserve.update(|is_below| is_below && attributes.size == 0);
+            buffer.may_exceed_quota.set(false);
             let shown = buffer.shared.get_attributes();
             let mut state = buffer.lock_state();
             state.finish_commit(attributes, manifest == buffer.editor.get_base());
@@ -230,6 +231,10 @@ impl Member {
             Some(&Refusal::Failed(NamespaceError::OutdatedChunks { required })) => {
                 probe!("client.commit_outdated");
                 buffer.editor.require_epochs(required);
+            }
+            Some(Refusal::Failed(NamespaceError::QuotaExceeded)) => {
+                buffer.shared.set_unchecked_size(Some(0));
+                buffer.may_exceed_quota.set(true);
             }
             Some(Refusal::Failed(NamespaceError::AlreadyRevived)) => {
                 buffer.check_location(&buffer.get_writer()).await.unwrap_or_else(|error| buffer.record_failure(error))
@@ -302,6 +307,7 @@ impl Buffer {
             is_rewrite: batch.is_rewrite,
             has_only_stores: !batch.shows_times,
             may_use_reserve: self.is_below_reserve.get(),
+            may_exceed_quota: self.may_exceed_quota.get(),
             lock_holder: self.get_locks().get_registration(),
             atime: batch.atime,
             ctime: TimeUpdate::At(batch.ctime),

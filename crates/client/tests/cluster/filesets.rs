@@ -227,3 +227,36 @@ fn only_the_writer_changes_a_fileset() {
         check_converged_usage(&fixture, fileset, &[(0, (3, 2))]).await;
     });
 }
+
+#[test]
+fn accepted_edits_are_saved_beyond_a_later_quota() {
+    run_test(1, async |fixture| {
+        let austin = fixture.create_client(AUSTIN);
+        let fileset = create_fileset(&austin, "a", &[]).await;
+        austin.write_file(b"a/f", b"1").await.unwrap();
+        let file = open_path(&austin, "a/f", OpenOptions::WRITE).await;
+        austin.set_policy(fileset, vec![PolicySetting::ByteQuota { uid: None, limit: 2 }], None).await.unwrap();
+        file.append(b"234").await.unwrap();
+        austin.write_file(b"outside", b"1").await.unwrap();
+        assert_eq!(file.append(b"5").await, Err(QUOTA_EXCEEDED));
+        file.close().await.unwrap();
+        check_converged_usage(&fixture, fileset, &[(0, (4, 1))]).await;
+    });
+}
+
+#[test]
+fn accepted_edits_revive_a_file_beyond_a_quota() {
+    run_test(1, async |fixture| {
+        let (austin, munich) = (fixture.create_client(AUSTIN), fixture.create_client(MUNICH));
+        let fileset = create_fileset(&austin, "a", &[PolicySetting::FileQuota { uid: None, limit: 1 }]).await;
+        austin.write_file(b"a/f", b"1").await.unwrap();
+        let file = open_path(&austin, "a/f", OpenOptions::WRITE).await;
+        fixture.cluster.wait_for_replication().await;
+        remove_path(&munich, "a/f").await.unwrap();
+        munich.write_file(b"a/g", b"1").await.unwrap();
+        fixture.cluster.wait_for_replication().await;
+        file.append(b"2").await.unwrap();
+        file.close().await.unwrap();
+        check_converged_usage(&fixture, fileset, &[(0, (3, 2))]).await;
+    });
+}

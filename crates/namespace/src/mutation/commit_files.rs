@@ -74,7 +74,9 @@ struct CheckedFile {
 
 impl Mutation<'_, '_> {
     pub(super) fn commit_files(&mut self, CommitFiles { ticket, files }: &CommitFiles) -> CallResult<CommitResult> {
+        let may_exceed_quota = |file: &FileCommit| file.version.as_ref().is_some_and(|each| each.may_exceed_quota);
         if files[0].version.as_ref().is_some_and(|version| version.target != CommitTarget::File) {
+            self.quota.is_exempt = may_exceed_quota(&files[0]);
             return Ok(match to_refusal(self.commit_new_inode(&files[0], *ticket))? {
                 Ok(None) => CommitResult::Refused(Vec::new()),
                 Ok(attributes) => CommitResult::Committed(vec![attributes]),
@@ -85,6 +87,7 @@ impl Mutation<'_, '_> {
         self.copy_inodes.resize(files.len(), None);
         for (index, file) in files.iter().enumerate() {
             *self.new_inode = self.copy_inodes[index];
+            self.quota.is_exempt = may_exceed_quota(file);
             let result = to_refusal(self.check_file(file));
             self.copy_inodes[index] = self.new_inode.take();
             let get_inode = |checked: &CheckedFile| checked.delegation.as_ref().map(|delegation| delegation.inode);

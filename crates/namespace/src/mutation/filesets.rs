@@ -30,6 +30,8 @@ pub(super) struct QuotaState {
     pub required_measurement: Option<FilesetId>,
     /// What the run has been admitted to add. One call can change several files.
     pub changes: BTreeMap<FilesetId, FilesetUsage>,
+    /// The [`may_exceed_quota`](pandofs_protocol::NewVersion::may_exceed_quota) of the version that the run is checking.
+    pub is_exempt: bool,
 }
 
 impl Mutation<'_, '_> {
@@ -160,7 +162,9 @@ impl Mutation<'_, '_> {
     fn check_quotas(&mut self, charges: impl IntoIterator<Item = Charge>) -> CallResult<()> {
         let mut charges = charges.into_iter().peekable();
         let policy = charges.peek().and_then(|charge| self.state.find_policy(self.shard, charge.fileset));
-        let Some(policy) = policy.filter(|_| !self.user.is_administrator) else { return Ok(()) };
+        let Some(policy) = policy.filter(|_| !self.user.is_administrator && !self.quota.is_exempt) else {
+            return Ok(());
+        };
         let (mut change, mut sum) =
             (FilesetUsage::default(), self.quota.changes.get(&policy.fileset).cloned().unwrap_or_default());
         for Charge { uid, usage, .. } in charges {

@@ -63,6 +63,7 @@ impl Buffer {
             is_rewrite: false,
             has_only_stores: false,
             may_use_reserve: false,
+            may_exceed_quota: false,
             lock_holder: None,
             atime: None,
             ctime: edit_time,

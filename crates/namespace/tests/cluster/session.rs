@@ -247,6 +247,7 @@ impl Session {
             is_rewrite: false,
             has_only_stores: false,
             may_use_reserve: false,
+            may_exceed_quota: false,
             lock_holder: None,
             atime: None,
             ctime: TimeUpdate::Now,

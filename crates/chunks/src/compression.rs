@@ -8,7 +8,7 @@ use std::cell::RefCell;
 use std::ops::Range;
 
 use bytes::Bytes;
-use pandofs_runtime::{SharedRuntime, probe};
+use pandofs_runtime::SharedRuntime;
 use zstd::bulk::{Compressor, Decompressor};
 
 const FRAME_BYTES: usize = 64 << 10;
@@ -45,7 +45,6 @@ pub async fn compress_if_useful(runtime: &SharedRuntime, data: &Bytes) -> Option
     {
         return None;
     }
-    probe!("chunks.data_compressed");
     if data.len() < BLOCKING_COMPRESSION_BYTES {
         return compress_frames(data);
     }

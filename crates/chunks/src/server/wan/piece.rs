@@ -6,7 +6,7 @@
 
 use bytes::Bytes;
 use futures_util::future::join_all;
-use pandofs_runtime::{SharedRuntime, probe};
+use pandofs_runtime::SharedRuntime;
 
 use crate::chunk::BLOCK_BYTES;
 use crate::compression::compress_if_useful;
@@ -58,7 +58,6 @@ pub async fn encode_parts(runtime: &SharedRuntime, ranges: Vec<Bytes>, byte_limi
     let (mut parts, mut free_bytes) = (join_all(ranges.iter().cloned().map(&encode_part)).await, byte_limit.max(1));
     for (part, data) in parts.iter_mut().zip(ranges) {
         if part.stored.len() > free_bytes {
-            probe!("chunks.piece_cut_off");
             let length = (data.len() * free_bytes / part.stored.len()).next_multiple_of(BLOCK_BYTES);
             *part = encode_part(data.slice(..length.min(data.len()))).await;
             free_bytes = 0;

@@ -49,10 +49,15 @@ make a header that each call in that directory decodes. Instead each setting is 
 A handover waits for all sites, not only for the two writers. With only those, two commands at different sites could each miss the other's first step, and enable
 two writers. The root fileset has no writer, so that calls outside filesets take no policy lock.
 
+Edits that were refused with `EROFS` at first stayed in their buffer, like those that a full disk refuses. A job that kept its file open went on overwriting it in memory,
+and when its site became the writer again, that replaced the other writer's work: a counter showed 491 after 370 saved increments, beside three conflict copies.
+The edits also failed all other changes of their user meanwhile. Losing the right to write is now treated like losing a lock, and fences the file. The
+cost is the same too: a marker outside the fileset can appear although the discarded edits never do.
+
 ## Open points
 
 - `--priority low` and `--snapshots off` are refused. Each needs a further `PolicySetting`. Attachments would have to carry the fileset, and the collector to ignore history rows by it.
 - A measurement returns the counters of all users of a fileset. With thousands of users on many shards it should return the total and the users with quotas.
-- A handover does not recall the unsaved edits of the previous writer, so they fail, and block their user's other changes. It would need the delegations of a fileset.
+- A handover does not recall the unsaved edits of the previous writer, so they are discarded with an error. It would need the delegations of a fileset.
 - The `Policy` rows of a deleted fileset are never purged.
 - A mount that has a file open for reading can open it for writing at a site that is not the writer. The first `write` then gets `EROFS`. `access` does not consider the writer.

@@ -133,7 +133,7 @@ impl File {
             } else if size_limit.is_none() && buffer.shared.needs_size_limit(growth_offset, growth_length) {
                 drop(waiter);
                 let result = Box::pin(buffer.fetch_size_limit(&caller, growth_offset, growth_length)).await;
-                size_limit = Some(result.map_err(|error| self.report_refusal(error))?);
+                size_limit = Some(result.inspect_err(|&error| buffer.observe_error(error))?);
             } else if !buffer.editor.is_dirty()
                 && buffer.editor.may_lack_chunks()
                 && fetched_base != base

@@ -18,7 +18,8 @@ impl Buffer {
     pub fn observe_error(self: &Rc<Self>, error: Error) {
         match error {
             Error::Namespace(NamespaceError::LocksLost) => self.get_locks().forget_locks(),
-            Error::Namespace(NamespaceError::NotWriter) => self.shared.set_unchecked_size(Some(0)),
+            // If this site became the writer again, the edits would replace what the other writer has saved meanwhile.
+            Error::Namespace(NamespaceError::NotWriter) if self.is_savable() => self.fence_handles(error),
             Error::Namespace(NamespaceError::InodeReused) => self.fence_handles(error),
             _ => {}
         }

@@ -10,7 +10,7 @@ use pandofs_protocol::{Call, FilesetCall};
 use super::acquisition::Caller;
 use super::buffer::Buffer;
 use super::shared_file::SharedBuffer;
-use super::{APPEND, Barrier, File};
+use super::{APPEND, Barrier};
 use crate::Error;
 use crate::error::expect_reply;
 
@@ -43,16 +43,6 @@ pub(super) fn describe_growth(range: &Range<u64>) -> (Option<u64>, u64) {
         _ if *range == APPEND => (None, ASSUMED_APPEND_BYTES),
         u64::MAX => (Some(range.start), 0),
         end => (Some(end), 0),
-    }
-}
-
-impl File {
-    /// Returns `error`. If the node has refused earlier edits for the same cause, the handle now knows of that.
-    pub(super) fn report_refusal(&self, error: Error) -> Error {
-        if self.buffer.lock_state().find_error_since(0) == Some(error) {
-            self.record_reported_error(error);
-        }
-        error
     }
 }
 

@@ -59,5 +59,7 @@ cost is the same too: a marker outside the fileset can appear although the disca
 - `--priority low` and `--snapshots off` are refused. Each needs a further `PolicySetting`. Attachments would have to carry the fileset, and the collector to ignore history rows by it.
 - A measurement returns the counters of all users of a fileset. With thousands of users on many shards it should return the total and the users with quotas.
 - A handover does not recall the unsaved edits of the previous writer, so they are discarded with an error. It would need the delegations of a fileset.
+- A handle that tries no commit while its site is not the writer is not fenced (`open_handle_forks_file_after_handovers`). The node could refuse a commit on an overwritten base, but
+  after `--force` that would discard edits that a conflict copy now keeps.
 - The `Policy` rows of a deleted fileset are never purged.
 - A mount that has a file open for reading can open it for writing at a site that is not the writer. The first `write` then gets `EROFS`. `access` does not consider the writer.

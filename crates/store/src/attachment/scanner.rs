@@ -2,7 +2,7 @@
 //!
 //! Each class has its own position in the inbox, so a small attachment is found behind any number of large ones.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::future::pending;
 use std::pin::pin;
 use std::time::Duration;
@@ -15,7 +15,7 @@ use pandofs_data_sync::VersionLedger;
 use super::fetcher::{Fetcher, SizeClass};
 use super::queue::{EntryKey, Queue};
 use super::{identify_subject, record_operation};
-use crate::replication::log::{Segment, read_segment};
+use crate::replication::log::{Segment, read_rows};
 
 const SCAN_BYTES: usize = 128 << 10;
 /// An item this far behind the end of the inbox is not fetched until it is merged, which shows whether it is still needed.
@@ -40,8 +40,9 @@ impl Fetcher {
         let (log, progress) = (self.leader.streams.get_log(self.origin), self.get_progress());
         let mut fetches = FuturesUnordered::new();
         loop {
-            let has_scanned =
-                self.scan_segments(inherited, &mut |class_index, key| fetches.push(self.fetch_entry(class_index, key)));
+            let segments = run_with_fetches(&mut fetches, self.read_segments()).await;
+            let start_fetch = &mut |class_index, key| fetches.push(self.fetch_entry(class_index, key));
+            let has_scanned = self.scan_segments(segments, inherited, start_fetch);
             self.publish_progress();
             let (inbox_changed, scan_unblocked) =
                 (pin!(log.changed.notified()), pin!(progress.scan_unblocked.notified()));
@@ -49,36 +50,57 @@ impl Fetcher {
                 true => Either::Left(self.leader.runtime.yield_now()),
                 false => Either::Right(select(inbox_changed, scan_unblocked).map(drop)),
             };
-            let run_fetches = (&mut fetches).count().then(|_| pending::<()>());
-            select(pin!(run_fetches), pin!(next_scan)).await;
+            run_with_fetches(&mut fetches, next_scan).await;
         }
     }
 
-    /// Gives one segment to each class that can take it, and returns whether there was any.
-    fn scan_segments(&self, inherited: u64, start_fetch: &mut impl FnMut(usize, EntryKey)) -> bool {
+    /// The segments that the classes can take, by their start. The scans have the same position unless one has a backlog.
+    async fn read_segments(&self) -> BTreeMap<u64, Segment> {
         let (usable, merged) = (self.leader.streams.get_usable(self.origin), self.get_progress().merged.get());
-        // The scans have the same position unless one has a backlog.
+        let list_positions = |class: &SizeClass| {
+            let queue = class.queue.borrow();
+            [find_ledger_position(&queue, usable), find_queue_position(&queue, (merged, usable))]
+        };
         let mut segments = BTreeMap::new();
-        let read_inbox = |&after: &u64| read_segment(&self.leader.table, self.origin, after, usable, SCAN_BYTES);
+        for after in BTreeSet::from_iter(self.classes.iter().flat_map(list_positions).flatten()) {
+            let rows = read_rows(&self.leader.table, self.origin, after, usable, SCAN_BYTES);
+            let segment = match rows.has_frames() {
+                true => self.leader.runtime.run_blocking(|| rows.decode()).await,
+                false => rows.decode(),
+            };
+            segments.insert(after, segment);
+        }
+        segments
+    }
+
+    /// Gives `segments` to the classes that can take them. Returns whether any class could take a segment.
+    fn scan_segments(
+        &self,
+        mut segments: BTreeMap<u64, Segment>,
+        inherited: u64,
+        start_fetch: &mut impl FnMut(usize, EntryKey),
+    ) -> bool {
+        let (usable, merged) = (self.leader.streams.get_usable(self.origin), self.get_progress().merged.get());
+        // A retirement can have lowered `usable` since they were read.
+        segments.retain(|_, segment| segment.through <= usable);
+        let mut is_scan_due = false;
         for (index, SizeClass { queue, .. }) in self.classes.iter().enumerate() {
             let queue = &mut *queue.borrow_mut();
-            let scanned = queue.ledger.get_scanned_position();
-            if scanned < usable && (!queue.ledger.is_full() || scanned <= queue.scanned) {
-                let segment = segments.entry(scanned).or_insert_with_key(read_inbox);
+            if let Some(scanned) = find_ledger_position(queue, usable).inspect(|_| is_scan_due = true)
+                && let Some(segment) = segments.get(&scanned)
+            {
                 self.update_ledger(index, segment, &mut queue.ledger);
                 if (scanned + 1..=segment.through).contains(&inherited) {
                     queue.ledger.remove_all_versions(inherited);
                 }
             }
-            if queue.scanned < usable.min(queue.ledger.get_scanned_position())
-                && !queue.is_full()
-                && queue.awaited_merge <= merged
+            if let Some(scanned) = find_queue_position(queue, (merged, usable)).inspect(|_| is_scan_due = true)
+                && let Some(segment) = segments.get(&scanned)
             {
-                let segment = segments.entry(queue.scanned).or_insert_with_key(read_inbox);
                 self.enqueue_items(index, segment, queue, (merged, usable), &mut |key| start_fetch(index, key));
             }
         }
-        !segments.is_empty()
+        is_scan_due
     }
 
     fn update_ledger(&self, class_index: usize, segment: &Segment, ledger: &mut VersionLedger) {
@@ -121,4 +143,22 @@ impl Fetcher {
             }
         }
     }
+}
+
+/// The position from which the ledger of `queue` takes items, if it can take any.
+fn find_ledger_position(queue: &Queue, usable: u64) -> Option<u64> {
+    let scanned = queue.ledger.get_scanned_position();
+    (scanned < usable && (!queue.ledger.is_full() || scanned <= queue.scanned)).then_some(scanned)
+}
+
+/// The position from which `queue` takes items, if it can take any.
+fn find_queue_position(queue: &Queue, (merged, usable): (u64, u64)) -> Option<u64> {
+    let has_items = queue.scanned < usable.min(queue.ledger.get_scanned_position());
+    (has_items && !queue.is_full() && queue.awaited_merge <= merged).then_some(queue.scanned)
+}
+
+/// Polls `fetches` until `future` completes.
+async fn run_with_fetches<T>(fetches: &mut FuturesUnordered<impl Future>, future: impl Future<Output = T>) -> T {
+    let run_fetches = fetches.count().then(|_| pending::<T>());
+    select(pin!(run_fetches), pin!(future)).await.factor_first().0
 }

@@ -531,7 +531,7 @@ impl Merges {
             requests: BTreeMap::new(),
             slice: self.job_slice.clone(),
             call_count: 0,
-            pool: self.create_pool(input_bytes),
+            pool: self.shards.create_pool(input_bytes),
             min_run_bytes: self.shards.options.min_run_bytes,
             lock_wait_time: Duration::ZERO,
             progress_time,

@@ -3,7 +3,6 @@
 use std::rc::Rc;
 
 use bytes::Bytes;
-use futures_util::FutureExt;
 use futures_util::future::join_all;
 use pandofs_runtime::{SharedRuntime, count, probe};
 use pandofs_transport::SiteId;
@@ -11,12 +10,16 @@ use tokio::sync::oneshot;
 
 use super::Merges;
 use super::job::CallCounts;
+use crate::replication::log::{EncodedSegment, read_rows};
 use crate::shard::leader::Leader;
-use crate::{JobAborted, JobKind, JobWorker, VersionVector};
+use crate::{JobAborted, JobKind, JobWorker, Shards, VersionVector};
 
 /// A job gets one more thread on a shard at each of these multiples of [`crate::StoreOptions::min_offloaded_bytes`]. An
 /// event loop has few threads, which its shards share.
 const THREAD_THRESHOLDS: [usize; 3] = [1, 8, 16];
+
+/// The event loop reads about this much of a cut in one turn.
+const READ_SLICE_BYTES: usize = 512 << 10;
 
 /// The operations after the first vector, up to the second.
 pub(crate) type Interval = (VersionVector, VersionVector);
@@ -62,17 +65,20 @@ pub(super) struct Plan {
 
 pub(crate) struct NextPlan(Interval, oneshot::Receiver<Result<Plan, JobAborted>>);
 
-impl Merges {
+impl Shards {
     pub(super) fn create_pool(&self, input_bytes: usize) -> ComputePool {
-        let offloaded_bytes = self.shards.options.min_offloaded_bytes;
+        let offloaded_bytes = self.options.min_offloaded_bytes;
         let thread_count = THREAD_THRESHOLDS.partition_point(|multiple| multiple * offloaded_bytes <= input_bytes);
-        ComputePool { runtime: self.shards.router.runtime.clone(), thread_count }
+        ComputePool { runtime: self.router.runtime.clone(), thread_count }
     }
+}
 
+impl Merges {
     /// Replaces the plan that `leader` keeps for the next merge.
     pub(super) fn start_planning(&self, leader: &Rc<Leader>, interval: Interval) {
         let (sender, receiver) = oneshot::channel();
-        leader.runtime.spawn(self.create_plan(leader, &interval).map(|plan| drop(sender.send(plan))));
+        let (shards, shard_leader, planned) = (self.shards.clone(), leader.clone(), interval.clone());
+        leader.runtime.spawn(async move { drop(sender.send(create_plan(&shards, &shard_leader, &planned).await)) });
         leader.next_plan.replace(Some(NextPlan(interval, receiver)));
     }
 
@@ -83,51 +89,65 @@ impl Merges {
                 count!("merges.planned_ahead");
                 receiver.await.unwrap_or(Err(JobAborted))
             }
-            None => self.create_plan(leader, interval).await,
+            None => create_plan(&self.shards, leader, interval).await,
         }
     }
+}
 
-    fn create_plan(
-        &self,
-        leader: &Leader,
-        interval: &Interval,
-    ) -> impl Future<Output = Result<Plan, JobAborted>> + use<> {
-        // After a failover, the leader's cluster file can lack an added site that its predecessor has reported on.
-        let is_known = |origin: SiteId| origin.to_index() < self.shards.router.layout.sites.len();
-        let cut = list_origins(interval).all(is_known).then(|| read_cut(leader, interval));
-        let payloads = cut.iter().flat_map(|(operations, _)| operations).map(|each| each.payload.len());
-        let input_bytes = payloads.sum();
-        let pool = self.create_pool(input_bytes);
-        let mut worker = self.shards.get_application().create_worker(leader.shard, JobKind::Merge);
-        async move {
-            let (operations, call_counts) = cut.ok_or(JobAborted)?;
-            let operation_count = operations.len();
-            worker.plan_cut(operations, &pool).await?;
-            Ok(Plan { worker, call_counts, operation_count, input_bytes })
-        }
+async fn create_plan(shards: &Shards, leader: &Leader, interval: &Interval) -> Result<Plan, JobAborted> {
+    // After a failover, the leader's cluster file can lack an added site that its predecessor has reported on.
+    if list_origins(interval).any(|origin| origin.to_index() >= shards.router.layout.sites.len()) {
+        return Err(JobAborted);
     }
+    let segments = read_cut(leader, interval).await?;
+    let frame_bytes = segments.iter().filter(|(_, each)| each.has_frames()).map(|(_, each)| each.byte_count).sum();
+    let decoded = shards.create_pool(frame_bytes).run_computations([move || decode_cut(segments)]).await.pop();
+    let (operations, call_counts, input_bytes) = decoded.expect("the computation has a result");
+    let (operation_count, pool) = (operations.len(), shards.create_pool(input_bytes));
+    leader.check_active().map_err(|_| JobAborted)?;
+    let mut worker = shards.get_application().create_worker(leader.shard, JobKind::Merge);
+    worker.plan_cut(operations, &pool).await?;
+    Ok(Plan { worker, call_counts, operation_count, input_bytes })
 }
 
 fn list_origins((after, through): &Interval) -> impl Iterator<Item = SiteId> {
     through.iterate().filter_map(|(origin, through)| (through > after.get(origin)).then_some(origin))
 }
 
-fn read_cut(leader: &Leader, interval @ (after, through): &Interval) -> (Vec<RemoteOperations>, CallCounts) {
-    let (mut operations, mut call_counts) = (Vec::new(), CallCounts::default());
+async fn read_cut(leader: &Leader, interval: &Interval) -> Result<Vec<(SiteId, EncodedSegment)>, JobAborted> {
+    let (mut segments, mut slice_bytes) = (Vec::new(), 0);
     for origin in list_origins(interval) {
-        let mut unmerged = leader.streams.get_log(origin).unmerged.borrow_mut();
-        let (items, _) =
-            unmerged.read_items(&leader.table, origin, (after.get(origin), through.get(origin)), usize::MAX);
-        let (items, start) = (items.filter(|item| !item.is_merge_record), operations.len());
+        let (mut after, through) = (interval.0.get(origin), interval.1.get(origin));
+        while after < through {
+            if slice_bytes >= READ_SLICE_BYTES {
+                slice_bytes = 0;
+                leader.runtime.yield_now().await;
+            }
+            // After the end of the term, a snapshot can replace the table.
+            leader.check_active().map_err(|_| JobAborted)?;
+            let segment = read_rows(&leader.table, origin, after, through, READ_SLICE_BYTES);
+            (after, slice_bytes) = (segment.through, slice_bytes + segment.byte_count);
+            segments.push((origin, segment));
+        }
+    }
+    Ok(segments)
+}
+
+/// Also returns the total size of the payloads.
+fn decode_cut(segments: Vec<(SiteId, EncodedSegment)>) -> (Vec<RemoteOperations>, CallCounts, usize) {
+    let (mut operations, mut call_counts) = (Vec::new(), CallCounts::default());
+    for (origin, segment) in segments {
+        let (items, start) = (segment.into_items().filter(|item| !item.is_merge_record), operations.len());
         operations.extend(items.map(|item| RemoteOperations {
             origin,
             timestamp: item.timestamp,
-            payload: item.payload.clone(),
+            payload: item.payload,
         }));
         let calls = operations[start..].chunk_by(|left, right| left.timestamp == right.timestamp);
-        call_counts.0.insert(origin, calls.count() as u64);
+        *call_counts.0.entry(origin).or_default() += calls.count() as u64;
     }
     // An operation's timestamp exceeds those of its dependencies. The sort is stable, as one transaction requires.
     operations.sort_by_key(|operations| operations.timestamp);
-    (operations, call_counts)
+    let byte_count = operations.iter().map(|each| each.payload.len()).sum();
+    (operations, call_counts, byte_count)
 }

@@ -93,7 +93,7 @@ pub(crate) struct ShardReport {
     pub limits: VersionVector,
     /// How far it could go without `cut_bytes`.
     pub mergeable: VersionVector,
-    /// The first operation of each origin within `limits` after `cut_start`.
+    /// A lower bound of the first operation of each origin within `limits` after `cut_start`.
     pub first_operations: Vec<(SiteId, u64)>,
 }
 
@@ -276,12 +276,11 @@ impl Merges {
             let log = leader.streams.get_log(origin);
             let available = directive.retirements.limit(origin, log.available.get());
             let mergeable = log.attachments.find_mergeable(available, now, self.shards.options.attachment_delay);
-            let (mut unmerged, interval) = (log.unmerged.borrow_mut(), (directive.cut_start.get(origin), mergeable));
-            let (mut items, limit) = unmerged.read_items(&leader.table, origin, interval, directive.cut_bytes);
-            let first_operation = items.find(|item| !item.is_merge_record);
-            report.first_operations.extend(first_operation.map(|item| (origin, item.timestamp)));
+            let interval = (directive.cut_start.get(origin), mergeable);
+            let limit = log.unmerged.borrow_mut().find_limit(&leader.table, interval, directive.cut_bytes);
+            report.first_operations.extend(limit.first_operation.map(|timestamp| (origin, timestamp)));
             report.mergeable.set(origin, mergeable);
-            report.limits.set(origin, limit);
+            report.limits.set(origin, limit.through);
             report.received.set(origin, available);
             report.fetches.insert(origin, log.attachments.get_report(now));
             report.complete.set(origin, log.attachments.complete.get());

@@ -3,6 +3,7 @@
 
 mod commit_times;
 pub(crate) mod continuity;
+pub(crate) mod frame;
 pub(crate) mod gossip;
 pub mod import;
 pub(crate) mod log;

@@ -14,23 +14,23 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures_util::future::{Either, select};
 use pandofs_runtime::probe;
-use pandofs_transport::{MAX_MESSAGE_BYTES, RouteError, Service, SiteId};
+use pandofs_transport::{RouteError, Service, SiteId};
 use serde::{Deserialize, Serialize};
-use tokio::sync::{Notify, oneshot};
-use zstd::bulk::{Compressor, Decompressor};
+use tokio::sync::{Mutex, Notify, oneshot};
 
 use super::Replication;
 use crate::attachment::AttachmentProgress;
 use crate::flow_control::intake::{BatchQueue, QueueEntry};
 use crate::merge::poll::Directive;
-use crate::merge::unmerged::UnmergedItems;
+use crate::merge::unmerged::InboxIndex;
 use crate::replication::continuity::{Continuity, ContinuityChecks, StreamPosition, check_continuity};
+use crate::replication::frame::{LogRow, ValidatedItems, compress_items, get_uncompressed_size};
 use crate::replication::gossip::SiteReport;
-use crate::replication::log::{Item, read_segment};
+use crate::replication::log::read_rows;
 use crate::shard::command::Command;
 use crate::shard::leader::Leader;
 use crate::shard::rows::ShardState;
-use crate::{Shards, StoreError};
+use crate::{Shards, StoreError, StoreOptions};
 
 const FIRST_WINDOW: usize = 4;
 const MAX_BATCHES_IN_FLIGHT: usize = 32;
@@ -44,16 +44,10 @@ const PROBE_TIMEOUT: Duration = Duration::from_secs(1);
 const RETRY_DELAY: Duration = Duration::from_millis(200);
 /// An idle sender checks this often that a receiver that has not merged everything still knows its position.
 const PROBE_INTERVAL: Duration = Duration::from_millis(700);
-/// A smaller batch waits to share a log write with others.
+/// A smaller batch waits to share a log write with others, unless it holds a permit for which others may be waiting.
 const MAX_DEFERRED_BYTES: usize = 32 << 10;
-const COMPRESSION_LEVEL: i32 = 1;
-
-thread_local! {
-    /// Creating a context costs more than processing a small batch.
-    static COMPRESSOR: RefCell<Compressor<'static>> =
-        RefCell::new(Compressor::new(COMPRESSION_LEVEL).expect("the compression level is valid"));
-    static DECOMPRESSOR: RefCell<Decompressor<'static>> = RefCell::default();
-}
+/// A full batch has this many spans, at whose ends a cut can stop without decoding it.
+const SPANS_PER_BATCH: usize = 32;
 
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct Batch {
@@ -81,7 +75,6 @@ pub(crate) enum PeerRequest {
 }
 
 /// A leader's view of the log of one origin.
-#[derive(Default)]
 pub(crate) struct OriginLog {
     /// The log is complete and durable up to here. For the site's own log, this is the watermark.
     pub available: Cell<u64>,
@@ -89,11 +82,29 @@ pub(crate) struct OriginLog {
     accepted: Cell<StreamPosition>,
     waiting_batches: BatchQueue,
     pub attachments: AttachmentProgress,
-    pub unmerged: RefCell<UnmergedItems>,
+    pub unmerged: RefCell<InboxIndex>,
     /// Notified when `available` rises or the relay duties change.
     pub changed: Notify,
     /// Peers that keep up, or that catch up together, ask for the same batches. Each has whether it is full.
-    recent_batches: RefCell<VecDeque<(Batch, bool)>>,
+    recent_batches: Mutex<VecDeque<(Batch, bool)>>,
+}
+
+impl OriginLog {
+    fn new(origin: SiteId, options: &StoreOptions) -> Self {
+        Self {
+            available: Cell::default(),
+            accepted: Cell::default(),
+            waiting_batches: BatchQueue::default(),
+            attachments: AttachmentProgress::default(),
+            unmerged: RefCell::new(InboxIndex::new(origin, get_span_bytes(options))),
+            changed: Notify::new(),
+            recent_batches: Mutex::default(),
+        }
+    }
+}
+
+fn get_span_bytes(options: &StoreOptions) -> usize {
+    options.stream_batch_bytes / SPANS_PER_BATCH
 }
 
 pub(crate) struct Streams {
@@ -106,7 +117,7 @@ pub(crate) struct Streams {
 
 impl Streams {
     pub fn new(shards: &Shards) -> Self {
-        let logs = shards.router.layout.list_sites().map(|_| OriginLog::default()).collect();
+        let logs = shards.router.layout.list_sites().map(|origin| OriginLog::new(origin, &shards.options)).collect();
         Self { site: shards.site, logs, directive: RefCell::default(), continuity: ContinuityChecks::default() }
     }
 
@@ -128,6 +139,13 @@ impl Streams {
             log.available.set(through);
             log.changed.notify_waiters();
         }
+    }
+
+    /// Like [`Self::record_durable`], for an inbox that gets a row with `value`, unless that is empty.
+    pub fn record_row(&self, origin: SiteId, through: u64, value: Bytes) {
+        let log = self.get_log(origin);
+        log.unmerged.borrow_mut().record_row((log.available.get(), through), LogRow::parse(value));
+        self.record_durable(origin, through);
     }
 
     pub fn raise_watermark(&self, watermark: u64) {
@@ -223,7 +241,7 @@ impl Replication {
         let mut window = FIRST_WINDOW;
         loop {
             while in_flight.len() < window && sent < log.available.get() && leader.streams.is_due(origin, peer) {
-                let batch = self.create_batch(leader, origin, sent);
+                let batch = self.create_batch(leader, origin, sent).await;
                 sent = batch.through;
                 let (has_items, sent_at) = (!batch.items.is_empty(), leader.runtime.get_monotonic_time());
                 let (request, timeout) = (PeerRequest::Batch(batch), self.extend_timeout(peer, BATCH_TIMEOUT));
@@ -265,9 +283,9 @@ impl Replication {
         self.shards.get_replica(leader.shard).borrow().state.last_trimmed_items.get(origin)
     }
 
-    fn create_batch(&self, leader: &Leader, origin: SiteId, after: u64) -> Batch {
+    async fn create_batch(&self, leader: &Leader, origin: SiteId, after: u64) -> Batch {
         let log = leader.streams.get_log(origin);
-        let mut recent_batches = log.recent_batches.borrow_mut();
+        let mut recent_batches = log.recent_batches.lock().await;
         // Old small batches would fill the first window after an outage, and hide the backlog from the receiver.
         let is_reusable = |(batch, is_full): &&(Batch, bool)| {
             batch.after == after && (*is_full || batch.through == log.available.get())
@@ -275,21 +293,17 @@ impl Replication {
         if let Some((batch, _)) = recent_batches.iter().rfind(is_reusable) {
             return batch.clone();
         }
-        let segment =
-            read_segment(&leader.table, origin, after, log.available.get(), self.shards.options.stream_batch_bytes);
-        let mut items = Vec::new();
-        segment.items.iter().for_each(|item| item.encode(&mut items));
-        if !items.is_empty() {
-            items = COMPRESSOR
-                .with_borrow_mut(|zstd| zstd.compress(&items))
-                .expect("the output buffer has the maximum size");
-        }
-        probe!("store.items_relayed" if origin != self.shards.site && !items.is_empty());
-        let batch = Batch { origin, after, through: segment.through, items: items.into() };
+        let (available, byte_limit) = (log.available.get(), self.shards.options.stream_batch_bytes);
+        let rows = read_rows(&leader.table, origin, after, available, byte_limit);
+        let is_offloaded = self.intake.needs_permit(rows.byte_count);
+        let compress_rows =
+            move || Batch { origin, after, through: rows.through, items: compress_items(rows.into_items()) };
+        let batch = if is_offloaded { leader.runtime.run_blocking(compress_rows).await } else { compress_rows() };
+        probe!("store.items_relayed" if origin != self.shards.site && !batch.items.is_empty());
         if recent_batches.len() == RECENT_BATCH_COUNT {
             recent_batches.pop_front();
         }
-        recent_batches.push_back((batch.clone(), batch.through < log.available.get()));
+        recent_batches.push_back((batch.clone(), batch.through < available));
         batch
     }
 
@@ -313,7 +327,7 @@ impl Replication {
                 if !entry.is_first() || self.intake.needs_permit(byte_count) {
                     return Either::Left(self.accept_queued_batch(leader, batch, byte_count, entry));
                 }
-                self.accept_batch(&leader, batch)
+                self.accept_batch(&leader, batch, None)
             }
             PeerRequest::Gossip { sender, reports } => {
                 self.receive_gossip(&leader, sender, reports).map(|()| Default::default())
@@ -335,17 +349,24 @@ impl Replication {
         byte_count: usize,
         mut entry: QueueEntry,
     ) -> Result<StreamPosition, StoreError> {
+        let is_new =
+            || (batch.after..batch.through).contains(&leader.streams.get_log(batch.origin).accepted.get().through);
         let admission = async {
             entry.wait_until_first().await;
-            let position = leader.streams.get_log(batch.origin).accepted.get().through;
-            let byte_count = if (batch.after..batch.through).contains(&position) { byte_count } else { 0 };
-            self.intake.acquire_permit(byte_count, &self.shards.consensus, &leader).await
+            self.intake.acquire_permit(if is_new() { byte_count } else { 0 }, &self.shards.consensus, &leader).await
         };
-        let Ok(_permit) = leader.runtime.run_with_timeout(MAX_QUEUE_TIME, admission).await else {
+        let Ok(permit) = leader.runtime.run_with_timeout(MAX_QUEUE_TIME, admission).await else {
             return Ok(leader.streams.get_log(batch.origin).accepted.get());
         };
+        let mut validated = None;
+        if permit.is_some() {
+            let (frame, through, span_bytes) =
+                (batch.items.clone(), batch.through, get_span_bytes(&self.shards.options));
+            let validate_frame = move || ValidatedItems::validate_frame(&frame, through, Some(span_bytes));
+            validated = Some(leader.runtime.run_blocking(validate_frame).await.ok_or(StoreError::InvalidRequest)?);
+        }
         leader.check_active()?;
-        let (position, command) = self.accept_batch(&leader, batch)?;
+        let (position, command) = self.accept_batch(&leader, batch, validated)?;
         drop(entry);
         self.wait_for_batch(command).await.map(|()| position)
     }
@@ -358,10 +379,12 @@ impl Replication {
         Ok(())
     }
 
+    /// `validated` is present if the batch holds a permit of the intake. Otherwise it is validated here, and becomes a plain row.
     fn accept_batch(
         &self,
         leader: &Leader,
         Batch { origin, after, through, items }: Batch,
+        validated: Option<ValidatedItems>,
     ) -> Result<(StreamPosition, Option<oneshot::Receiver<()>>), StoreError> {
         let log = leader.streams.get_log(origin);
         let position = log.accepted.get();
@@ -369,41 +392,20 @@ impl Replication {
         if after > position.through || through <= position.through {
             return Ok((position, None));
         }
-        let (items, last_item) =
-            select_new_items(&items, position.through, through).ok_or(StoreError::InvalidRequest)?;
-        let last_item = if items.is_empty() { position.last_item } else { Some(last_item) };
+        let has_permit = validated.is_some();
+        let validated = validated.or_else(|| ValidatedItems::validate_frame(&items, through, None));
+        let validated = validated.ok_or(StoreError::InvalidRequest)?;
+        let (last_item, items) = (validated.last_item, validated.into_row(position.through));
+        let last_item = if items.is_empty() { position.last_item } else { last_item };
         let applied = if items.is_empty() && log.available.get() == position.through {
-            leader.streams.record_durable(origin, through);
+            leader.streams.record_row(origin, through, items);
             None
         } else {
-            let (is_small, command) = (items.len() < MAX_DEFERRED_BYTES, Command::Receive { origin, through, items });
+            let is_small = !has_permit && items.len() < MAX_DEFERRED_BYTES;
+            let command = Command::Receive { origin, through, items };
             Some(if is_small { leader.propose_lazily(command) } else { leader.try_propose(command) }?)
         };
         log.accepted.set(StreamPosition { through, last_item });
         Ok((log.accepted.get(), applied))
     }
-}
-
-fn get_uncompressed_size(compressed: &[u8]) -> Option<usize> {
-    usize::try_from(zstd::zstd_safe::get_frame_content_size(compressed).ok()??).ok()
-}
-
-/// Decompresses a batch and drops its items up to `position`. Also returns the timestamp of its last item. `None` if
-/// the batch is malformed.
-fn select_new_items(compressed: &[u8], position: u64, through: u64) -> Option<(Bytes, u64)> {
-    if compressed.is_empty() {
-        return Some((Bytes::new(), 0));
-    }
-    let size = get_uncompressed_size(compressed)?.min(MAX_MESSAGE_BYTES);
-    let all_items = Bytes::from(DECOMPRESSOR.with_borrow_mut(|zstd| zstd.decompress(compressed, size)).ok()?);
-    let (mut rest, mut new_items, mut previous) = (all_items.clone(), all_items, 0);
-    while !rest.is_empty() {
-        previous =
-            Item::take(&mut rest).map(|item| item.timestamp).filter(|next| (previous..=through).contains(next))?;
-        if previous <= position {
-            probe!("store.repeated_item_skipped");
-            new_items = rest.clone();
-        }
-    }
-    Some((new_items, previous))
 }

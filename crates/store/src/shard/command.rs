@@ -66,7 +66,7 @@ pub(crate) enum Command {
     RaiseCeiling(u64),
     /// Later leaders allocate only counters from this value on.
     ReserveCounters(u64),
-    /// The items of `origin` that follow those received earlier, up to `through`.
+    /// The items of `origin` that follow those received earlier, up to `through`, as the value of one row.
     Receive {
         origin: SiteId,
         through: u64,

@@ -254,8 +254,8 @@ impl Leader {
                 counters.end = counters.end.max(limit);
                 false
             }
-            Command::Receive { origin, through, .. } => {
-                self.streams.record_durable(origin, through);
+            Command::Receive { origin, through, ref items } => {
+                self.streams.record_row(origin, through, items.clone());
                 false
             }
             Command::RaiseCeiling(_)

@@ -145,9 +145,7 @@ impl Coordinator {
         let mut records = Vec::new();
         for (origin, limit) in limits.iterate().filter(|&(origin, limit)| limit > merged.get(origin)) {
             let mut unmerged = self.leader.streams.get_log(origin).unmerged.borrow_mut();
-            let interval = (merged.get(origin), limit);
-            let (items, _) = unmerged.read_items(&self.leader.table, origin, interval, usize::MAX);
-            records.extend(items.filter(|item| item.is_merge_record).map(|item| {
+            records.extend(unmerged.list_merge_records(&self.leader.table, (merged.get(origin), limit)).map(|item| {
                 let ((dependencies, is_marker), snapshot_event) =
                     (item.decode_merge_record(), SnapshotEvent::from_item(item));
                 MergeRecord { origin, timestamp: item.timestamp, dependencies, is_marker, snapshot_event }

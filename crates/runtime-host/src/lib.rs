@@ -33,6 +33,7 @@ mod send_queue;
 mod socket;
 mod socket_buffers;
 mod socket_writer;
+mod turns;
 mod uncached;
 
 use std::rc::Rc;

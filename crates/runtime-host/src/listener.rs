@@ -92,7 +92,7 @@ pub(crate) async fn serve_connections(
 fn spawn_connection(connections: &mut JoinSet<()>, address: SocketAddr, task: impl Future<Output = ()> + 'static) {
     while connections.try_join_next().is_some() {}
     if connections.len() < CONNECTION_LIMIT {
-        connections.spawn_local(task);
+        connections.spawn_local(crate::turns::measure_turns(task));
     } else {
         tracing::warn!(%address, "connection refused: the limit of {CONNECTION_LIMIT} is reached");
     }

@@ -151,7 +151,7 @@ impl HostNetwork {
     }
 
     fn spawn_task(&self, task: impl Future<Output = ()> + 'static) {
-        self.tasks.borrow_mut().spawn_local(task);
+        self.tasks.borrow_mut().spawn_local(crate::turns::measure_turns(task));
     }
 
     /// This process's site, if `node` is at another one.

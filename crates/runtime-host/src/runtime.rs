@@ -13,6 +13,7 @@ use tokio::runtime::{Builder, LocalOptions};
 use tokio::sync::mpsc;
 
 use crate::load;
+use crate::turns::measure_turns;
 
 /// Threads are started on demand, up to this number.
 const BLOCKING_THREAD_LIMIT: usize = 16;
@@ -79,6 +80,7 @@ impl Runtime for HostRuntime {
     }
 
     fn spawn_boxed(&self, task: LocalBoxFuture<'static, ()>) {
+        let task = measure_turns(task);
         if cfg!(panic = "abort") {
             return drop(tokio::task::spawn_local(task));
         }

@@ -17,11 +17,11 @@ use crate::{Load, TreeSize, WorkloadResults};
 
 pub const BASELINE_DURATION: Duration = Duration::from_secs(10);
 
-pub fn run_workload(group: &Arc<Group>, backlog: u64, rate: u64, size: TreeSize) -> Result<Measurements> {
+pub fn run_workload(group: &Arc<Group>, backlog: u64, rate: u64, mix: Mix, size: TreeSize) -> Result<Measurements> {
     let isolation = Isolation::new(group)?;
     let shared = SharedState::new(group);
     let (outputs, mut measurements) = group.run_workers(async |worker| {
-        let calls = MetadataCalls::set_up(&worker, &shared, Mix::CATCH_UP, size).await?;
+        let calls = MetadataCalls::set_up(&worker, &shared, mix, size).await?;
         worker.announce_step("Measuring the baseline", Some(BASELINE_DURATION.as_secs())).await;
         let baseline = worker.run_open_loop(&calls, Load { rate, duration: BASELINE_DURATION }, || false).await?;
         let partition = async || {

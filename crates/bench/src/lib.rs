@@ -50,7 +50,7 @@ pub fn run_benchmark(cluster: &ClusterDirectory, settings: &Settings) -> Result<
         Workload::Eda { load, directory_count, file_count } => {
             eda::run_workload(&group, load, directory_count, file_count)
         }
-        Workload::CatchUp { backlog, rate, size } => catch_up::run_workload(&group, backlog, rate, size),
+        Workload::CatchUp { backlog, rate, mix, size } => catch_up::run_workload(&group, backlog, rate, mix, size),
         Workload::Feed { backlog, rate, mix, size } => feed::run_workload(&group, backlog, rate, mix, size),
         Workload::Data { duration, bytes_per_site } => data::run_workload(&group, duration, bytes_per_site),
         Workload::Deletes(parameters) => deletes::run_workload(&group, parameters),

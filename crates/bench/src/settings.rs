@@ -71,6 +71,7 @@ pub enum Workload {
     CatchUp {
         backlog: u64,
         rate: u64,
+        mix: Mix,
         size: TreeSize,
     },
     /// The other sites queue `backlog`. `rate` applies only to the last site, for the baseline and while it merges.
@@ -109,6 +110,12 @@ pub struct TreeSize {
     pub directory_count: usize,
     /// The initial entry count of each shared directory.
     pub shared_entry_count: usize,
+}
+
+impl Workload {
+    pub fn has_shared_paths(&self) -> bool {
+        matches!(self, Self::Metadata { mix, .. } | Self::Ramp { mix, .. } | Self::CatchUp { mix, .. } | Self::Feed { mix, .. } if mix.has_shared_paths)
+    }
 }
 
 impl Settings {

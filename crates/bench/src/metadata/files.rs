@@ -79,8 +79,10 @@ impl MetadataCalls {
     }
 
     pub(super) fn draw_directory(&self, is_shared: bool) -> Inode {
-        let random = &mut self.worker.borrow_random();
-        if is_shared { self.tree.draw_shared_directory(random) } else { self.tree.draw_zipf_directory(random) }
+        if is_shared {
+            return self.tree.draw_shared_directory(&mut self.worker.borrow_random());
+        }
+        self.draw_recent_path().unwrap_or_else(|| self.tree.draw_zipf_directory(&mut self.worker.borrow_random()))
     }
 
     /// One file in four has content. The inode is set once the file exists.

@@ -5,6 +5,7 @@ mod directories;
 mod files;
 mod populate;
 mod ramp;
+mod shared_paths;
 
 use std::cell::{Cell, RefCell};
 use std::collections::VecDeque;
@@ -20,6 +21,7 @@ use self::cycles::{CrossingMove, CycleState, MoveResult};
 use self::directories::MovableDirectory;
 use self::files::{FileCall, FileLink};
 pub use self::ramp::{RampStep, run_ramp};
+use self::shared_paths::{PATH_PROBABILITY, SharedPaths};
 use crate::distribution::{Pool, draw_from_mix};
 use crate::driver::{
     CallSource, Delivery, Exchange, Group, Mailboxes, Measurements, PhaseStatistics, Recipient, Worker,
@@ -47,16 +49,24 @@ pub struct Mix {
     percentages: &'static [(Call, u32)],
     /// The share of file calls that go to the shared directories.
     shared_fraction: f64,
+    /// Whether all sites create the same directories and move the same ones.
+    pub(crate) has_shared_paths: bool,
 }
 
 impl Mix {
-    pub const METADATA: Self = Self { percentages: &list_percentages(35, 28), shared_fraction: 0.2 };
-    pub(crate) const CATCH_UP: Self = Self { percentages: &list_percentages(50, 13), shared_fraction: 0.5 };
+    pub const METADATA: Self =
+        Self { percentages: &list_percentages(35, 28), shared_fraction: 0.2, has_shared_paths: false };
+    pub const CATCH_UP: Self = Self { percentages: &list_percentages(50, 13), shared_fraction: 0.5, ..Self::METADATA };
     /// The calls that go to the topology shard, in their proportions of [`Self::METADATA`].
     pub const DIRECTORIES: Self = Self {
         percentages: &[(Call::MoveDirectory, 50), (Call::MakeDirectory, 29), (Call::RemoveDirectory, 21)],
         shared_fraction: 0.0,
+        has_shared_paths: false,
     };
+
+    pub fn with_shared_paths(self, has_shared_paths: bool) -> Self {
+        Self { has_shared_paths, ..self }
+    }
 }
 
 const fn list_percentages(create_percentage: u32, unlink_percentage: u32) -> [(Call, u32); 9] {
@@ -119,6 +129,7 @@ pub struct MetadataCalls {
     empty_directories: RefCell<Pool<Directory>>,
     /// The last names that were unlinked or renamed, for the audit.
     removed_links: RefCell<VecDeque<FileLink>>,
+    shared_paths: SharedPaths,
     cycles: CycleState,
     cycle_count: Cell<u64>,
 }
@@ -170,6 +181,10 @@ impl CallSource for MetadataCalls {
         let call = draw_from_mix(self.mix.percentages, &mut self.worker.borrow_random());
         let is_shared = self.worker.borrow_random().random_bool(self.mix.shared_fraction);
         match call {
+            Call::Create if self.mix.has_shared_paths && self.worker.borrow_random().random_bool(PATH_PROBABILITY) => {
+                self.make_shared_path().await
+            }
+            Call::MoveDirectory if self.mix.has_shared_paths => self.move_shared_directory().await,
             Call::Create => self.create_file(is_shared).await,
             Call::File(call) => self.change_file(call, is_shared).await,
             Call::MoveDirectory => self.move_directory().await,

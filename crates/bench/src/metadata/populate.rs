@@ -34,6 +34,7 @@ impl MetadataCalls {
             directories: RefCell::default(),
             empty_directories: RefCell::default(),
             removed_links: RefCell::default(),
+            shared_paths: Default::default(),
             cycles: CycleState::new(calls.clone()),
             cycle_count: Cell::new(0),
         });

@@ -99,6 +99,8 @@ pub enum WorkloadCommand {
         #[arg(long, value_name = "N", default_value_t = 3000, value_parser = clap::value_parser!(u64).range(1..=MAX_RATE))]
         rate: u64,
         #[command(flatten)]
+        paths: PathsArgument,
+        #[command(flatten)]
         size: TreeArguments,
         #[command(flatten)]
         common: CommonArguments,
@@ -166,6 +168,15 @@ pub struct MixArgument {
     /// Make only directory moves, mkdir and rmdir, all of which go to the topology shard
     #[arg(long)]
     directories_only: bool,
+    #[command(flatten)]
+    paths: PathsArgument,
+}
+
+#[derive(Args)]
+pub struct PathsArgument {
+    /// Let all sites run `mkdir -p` on the same paths, and move the same directories
+    #[arg(long)]
+    shared_paths: bool,
 }
 
 #[derive(Args)]
@@ -256,7 +267,8 @@ impl From<LoadArguments> for Load {
 
 impl From<MixArgument> for Mix {
     fn from(argument: MixArgument) -> Self {
-        if argument.directories_only { Self::DIRECTORIES } else { Self::METADATA }
+        let mix = if argument.directories_only { Self::DIRECTORIES } else { Self::METADATA };
+        mix.with_shared_paths(argument.paths.shared_paths)
     }
 }
 
@@ -281,6 +293,10 @@ impl WorkloadCommand {
         ensure!(
             common.via == Via::Mount || common.mount_points.is_empty(),
             UsageError("--mount needs --via mount".into())
+        );
+        ensure!(
+            common.via != Via::Mount || !workload.has_shared_paths(),
+            UsageError("--shared-paths needs --via library or --via caching-library".into())
         );
         let settings = Settings {
             workload,
@@ -318,8 +334,9 @@ impl WorkloadCommand {
             Self::Eda { load, directories, files, common } => {
                 (Workload::Eda { load: load.into(), directory_count: directories, file_count: files }, common)
             }
-            Self::CatchUp { backlog, rate, size, common } => {
-                (Workload::CatchUp { backlog, rate, size: size.into() }, common)
+            Self::CatchUp { backlog, rate, paths, size, common } => {
+                let mix = Mix::CATCH_UP.with_shared_paths(paths.shared_paths);
+                (Workload::CatchUp { backlog, rate, mix, size: size.into() }, common)
             }
             Self::Feed { backlog, rate, mix, size, common } => {
                 (Workload::Feed { backlog, rate, mix: mix.into(), size: size.into() }, common)

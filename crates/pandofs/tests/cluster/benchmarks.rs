@@ -61,6 +61,8 @@ fn the_other_workloads_are_verified() {
     let report = cluster
         .query_json("bench ramp --rates 100,200 --duration 1 --directories-only --directories 300 --shared-entries 0");
     assert_eq!((&report["verified"], &report["steps"][0]["rate"]), (&true.into(), &100.into()), "{report}");
+    let report = cluster.query_json(&format!("bench metadata --shared-paths --rate 200 --duration 2 {SMALL_TREE}"));
+    assert_verified(&report, &["ops_per_second_per_site"]);
     let report =
         cluster.query_json(&format!("bench metadata --via caching-library --rate 200 --duration 2 {SMALL_TREE}"));
     assert_verified(&report, &["ops_per_second_per_site"]);

@@ -67,6 +67,8 @@ pub(super) fn decode_key(key: &[u8]) -> Option<Inode> {
 /// The value of a probe: a run of the transaction with `timestamp` has accepted a version.
 #[derive(Clone, Copy, Debug)]
 pub struct PlannedVersion {
+    /// The coordinator of the transaction. Transactions of other shards can have the same timestamp.
+    pub shard: pandofs_transport::ShardId,
     pub timestamp: u64,
     pub inode: Inode,
     pub holder: Option<HolderId>,

@@ -114,8 +114,14 @@ impl Mutation<'_, '_> {
         let results = files.iter().zip(checked_files).map(|(file, CheckedFile { delegation, version })| {
             let attributes = version.map(|(commit, checked)| {
                 let (timestamp, holder) = (self.transaction.get_timestamp(), self.user.holder);
-                let planned =
-                    PlannedVersion { timestamp, inode: checked.inode, holder, epoch: file.epoch, base: commit.base };
+                let planned = PlannedVersion {
+                    shard: self.shard,
+                    timestamp,
+                    inode: checked.inode,
+                    holder,
+                    epoch: file.epoch,
+                    base: commit.base,
+                };
                 probe!("namespace.version_planned" with planned);
                 self.finish_commit(checked, plans.next().expect("each version has a plan"))
             });

@@ -120,7 +120,7 @@ fn allocation_that_outlasts_its_delegation_keeps_the_bytes_of_the_next_holder() 
         let write_and_store = async {
             sleep_for(&fixture, Duration::from_millis(100)).await;
             writer.write_at(100, &[2; 100]).await.unwrap();
-            writer.sync().await.unwrap();
+            // The store recalls the write. An `fsync` would wait for the end of the allocation.
             store_byte(&mapped, 0, 3).await;
         };
         join(allocator.allocate_range(100..200), join(delay_grant, write_and_store)).await.0.unwrap();

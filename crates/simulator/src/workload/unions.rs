@@ -143,7 +143,9 @@ impl Unions {
         cluster.simulation.partition_sites(&Vec::from_iter(sites.chunks(1)));
         make_directory(first, "joined").await?;
         make_directory(second, "joined/nested").await?;
-        cluster.pull_operations(observer.get_site(), &[first.get_site(), second.get_site()]).await;
+        // The partition can have cut off a merge record of a further site, on which later operations of `first` or `second` depend.
+        let is_origin = |site: &SiteId| *site != observer.get_site() && !cluster.layout.sites[site.to_index()].is_added;
+        cluster.pull_operations(observer.get_site(), &Vec::from_iter(sites.iter().copied().filter(is_origin))).await;
         rename_path(first, "joined", "outer/joined").await?;
         rename_path(observer, "outer", "joined/nested/outer").await?;
         rename_path(second, "joined", "outer/joined").await?;

@@ -4,6 +4,7 @@ use std::any::Any;
 use std::panic::{AssertUnwindSafe, resume_unwind};
 use std::pin::pin;
 use std::rc::Rc;
+use std::sync::LazyLock;
 use std::time::{Duration, Instant, SystemTime};
 
 use futures_util::FutureExt;
@@ -19,6 +20,20 @@ use crate::turns::measure_turns;
 const BLOCKING_THREAD_LIMIT: usize = 16;
 /// A mount needs a thread for each file whose pages the kernel is waiting to drop.
 pub(crate) const CLIENT_BLOCKING_THREAD_LIMIT: usize = 4096;
+/// Added to the nice value of background threads. Beside one busy thread of normal priority, each gets a tenth of a core. At the idle
+/// priority it would get 0.3%, while its merge holds locks.
+const BACKGROUND_NICE_INCREMENT: i32 = 10;
+
+/// One thread for each core, shared by all event loops of the process. Only its blocking pool is used.
+static BACKGROUND_POOL: LazyLock<tokio::runtime::Runtime> = LazyLock::new(|| {
+    Builder::new_current_thread()
+        .max_blocking_threads(std::thread::available_parallelism().map_or(1, usize::from))
+        .thread_name("background")
+        // On Linux, the nice value belongs to the thread. After a failure, the thread keeps the normal priority.
+        .on_thread_start(|| _ = rustix::process::nice(BACKGROUND_NICE_INCREMENT))
+        .build()
+        .expect("a runtime without drivers needs no file descriptor")
+});
 
 struct HostRuntime {
     start: Instant,
@@ -94,5 +109,9 @@ impl Runtime for HostRuntime {
 
     fn spawn_blocking(&self, job: Box<dyn FnOnce() + Send>) {
         tokio::task::spawn_blocking(job);
+    }
+
+    fn spawn_background(&self, job: Box<dyn FnOnce() + Send>) {
+        BACKGROUND_POOL.spawn_blocking(job);
     }
 }

@@ -1,8 +1,12 @@
 //! The runtime and the disk.
 
 use std::io;
+use std::sync::Arc;
+use std::time::Duration;
 
+use futures_util::future::join_all;
 use pandofs_runtime_host::{HostDisk, run_on_runtime};
+use tokio::sync::Mutex;
 
 #[test]
 #[should_panic(expected = "broken invariant")]
@@ -10,6 +14,27 @@ fn panic_in_a_task_propagates() {
     run_on_runtime(async |runtime| {
         runtime.spawn(async { panic!("broken invariant") });
         std::future::pending::<()>().await;
+    });
+}
+
+#[test]
+fn background_jobs_have_a_lower_priority_and_leave_the_blocking_threads_free() {
+    let get_nice_value = || rustix::process::getpriority_process(None).unwrap();
+    run_on_runtime(async |runtime| {
+        let (normal, mutex) = (get_nice_value(), Arc::new(Mutex::new(())));
+        let guard = mutex.clone().lock_owned().await;
+        let start_job = |mutex: Arc<Mutex<()>>| {
+            runtime.run_in_background(move || {
+                drop(mutex.blocking_lock());
+                get_nice_value()
+            })
+        };
+        let jobs = Vec::from_iter(std::iter::repeat_n(mutex, 64).map(start_job));
+        let blocking_job = runtime.run_blocking(get_nice_value);
+        let result = runtime.run_with_timeout(Duration::from_secs(60), blocking_job).await;
+        drop(guard);
+        assert_eq!(result, Ok(normal));
+        assert_eq!(join_all(jobs).await, [19.min(normal + 10); 64]);
     });
 }
 

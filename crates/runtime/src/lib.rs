@@ -55,6 +55,11 @@ pub trait Runtime {
 
     /// Runs `job`, which may block on the disk, on another thread. Jobs run in no particular order.
     fn spawn_blocking(&self, job: Box<dyn FnOnce() + Send>);
+
+    /// Like [`Self::spawn_blocking`], for a long computation. It has a low priority, and never takes the thread of a blocking job.
+    fn spawn_background(&self, job: Box<dyn FnOnce() + Send>) {
+        self.spawn_blocking(job);
+    }
 }
 
 pub type SharedRuntime = Rc<dyn Runtime>;
@@ -78,6 +83,17 @@ impl dyn Runtime {
         let (sender, receiver) = oneshot::channel();
         self.spawn_blocking(Box::new(move || drop(sender.send(job()))));
         async move { receiver.await.expect("a blocking job panicked") }
+    }
+
+    /// Like [`Self::run_blocking`], with [`Runtime::spawn_background`].
+    pub fn run_in_background<T, F>(&self, job: F) -> impl Future<Output = T> + use<T, F>
+    where
+        T: Send + 'static,
+        F: FnOnce() -> T + Send + 'static,
+    {
+        let (sender, receiver) = oneshot::channel();
+        self.spawn_background(Box::new(move || drop(sender.send(job()))));
+        async move { receiver.await.expect("a background job panicked") }
     }
 
     /// Drops `future` if it has not completed after `timeout`. A future that is ready at once creates no timer.

@@ -537,6 +537,8 @@ impl Merges {
             progress_time,
             readable_bytes: Some(job.read_limit.filter(|_| index == 0).unwrap_or(usize::MAX)),
         };
+        // All other shards wait for the topology shard.
+        step.pool.is_background &= leader.shard != ShardId::TOPOLOGY;
         step.progress_time.set(leader.runtime.get_monotonic_time());
         step.lock(LockId::JOB, LockMode::Exclusive).await.map_err(|_| StoreError::Aborted)?;
         if worker.run_step(&mut step).await.is_err() {
@@ -546,7 +548,7 @@ impl Merges {
             state.worker = Some(worker);
             state.writes.append(step.writes);
         })?;
-        let writes = self.take_stageable_writes(leader, job.id).await?;
+        let writes = self.take_stageable_writes(leader, job.id, step.pool).await?;
         totals.written_bytes = leader.update_job(job.id, |state| {
             state.staged_bytes += writes.get_byte_count();
             state.staged_bytes + state.writes.get_byte_count()

@@ -17,6 +17,8 @@ use crate::{JobAborted, JobKind, JobWorker, Shards, VersionVector};
 /// A job gets one more thread on a shard at each of these multiples of [`crate::StoreOptions::min_offloaded_bytes`]. An
 /// event loop has few threads, which its shards share.
 const THREAD_THRESHOLDS: [usize; 3] = [1, 8, 16];
+/// With this much input on one shard, a job yields the cores to local calls. Only a backlog gives that much.
+const MIN_BACKGROUND_BYTES: usize = 256 << 10;
 
 /// The event loop reads about this much of a cut in one turn.
 const READ_SLICE_BYTES: usize = 512 << 10;
@@ -36,6 +38,8 @@ pub struct RemoteOperations {
 pub struct ComputePool {
     runtime: SharedRuntime,
     pub(super) thread_count: usize,
+    /// Whether the threads are those of [`pandofs_runtime::Runtime::spawn_background`].
+    pub(super) is_background: bool,
 }
 
 impl ComputePool {
@@ -50,6 +54,9 @@ impl ComputePool {
     ) -> Vec<T> {
         match self.thread_count {
             0 => computations.into_iter().map(|computation| computation()).collect(),
+            _ if self.is_background => {
+                join_all(computations.into_iter().map(|each| self.runtime.run_in_background(each))).await
+            }
             _ => join_all(computations.into_iter().map(|each| self.runtime.run_blocking(each))).await,
         }
     }
@@ -69,7 +76,8 @@ impl Shards {
     pub(super) fn create_pool(&self, input_bytes: usize) -> ComputePool {
         let offloaded_bytes = self.options.min_offloaded_bytes;
         let thread_count = THREAD_THRESHOLDS.partition_point(|multiple| multiple * offloaded_bytes <= input_bytes);
-        ComputePool { runtime: self.router.runtime.clone(), thread_count }
+        let is_background = input_bytes >= MIN_BACKGROUND_BYTES;
+        ComputePool { runtime: self.router.runtime.clone(), thread_count, is_background }
     }
 }
 

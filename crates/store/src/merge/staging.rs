@@ -11,7 +11,7 @@ use super::job::JobState;
 use super::runs::build_run;
 use crate::shard::command::{Command, TransactionId};
 use crate::shard::leader::Leader;
-use crate::{LockId, StoreError, WriteBatch};
+use crate::{ComputePool, LockId, StoreError, WriteBatch};
 
 /// The longest wait for a checkpoint before each part of a job that exceeds its write budget.
 const MAX_CHECKPOINT_WAIT: Duration = Duration::from_millis(500);
@@ -58,6 +58,7 @@ impl Merges {
         &self,
         leader: &Leader,
         id: TransactionId,
+        mut pool: ComputePool,
     ) -> Result<StageableWrites, StoreError> {
         let (options, application) = (&self.shards.options, self.shards.get_application());
         let (rows, progress_time) = leader.update_job(id, |state| {
@@ -73,7 +74,8 @@ impl Merges {
         };
         let history_tags = application.get_history_tags();
         progress_time.set(Duration::MAX);
-        let (run, rows) = leader.runtime.run_blocking(move || build_run(&rows, is_observed, history_tags)).await;
+        pool.thread_count = 1;
+        let (run, rows) = pool.run_computations([move || build_run(&rows, is_observed, history_tags)]).await.remove(0);
         progress_time.set(leader.runtime.get_monotonic_time());
         Ok(StageableWrites { run: run.map(|run| run.to_bytes()).unwrap_or_default(), rows })
     }

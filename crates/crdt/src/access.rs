@@ -257,6 +257,12 @@ impl AccessRegister {
     }
 
     fn resolve_assignments(&self) -> Option<Current> {
+        // Nearly every register has one assignment, and the general case takes five passes.
+        if let [Assignment { id, value: Some(value), id_changes, .. }] = self.assignments[..]
+            && id.kind != AssignmentKind::UnionOwner
+        {
+            return Some(Current { id, value: value.restrict_mode(value), id_changes });
+        }
         if self.list_current().any(|each| each.id.kind == AssignmentKind::UnionOwner) {
             return combine_strictly(self.list_current());
         }

@@ -92,6 +92,7 @@ describe the code as it was when they were written. [The manual](../README.md#do
 - [Measuring one site with few machines](feed-benchmark.md)
 - [Merge speed](merge-speed.md)
 - [Overlapping the stages of a merge](merge-pipeline.md)
+- [Large cuts: lock sets, sorted runs and the worker pool](large-cuts.md)
 - [The topology shard](topology-shard.md)
 - [The apply path](apply-path.md)
 - [Directory calls](directory-calls.md)

@@ -47,6 +47,9 @@ For the pool, one client made 200 calls a second through a mount during the repl
 | Pool at nice 10 | 16.8 | 28.9 | 6 / 102 |
 | Pool at nice 10, a later run | 32.2 | 44.8 | 21 / 322 |
 
+One `catch-up` of 200,000 calls on three sites, which all shared the 4 cores, converged in 6.1 s with the pool, and in 9.1 s before these changes. Queuing that
+backlog took 16.9 s against 15.6 s. Each is a single run.
+
 The profile of the 20 µs is flat. Copying memory takes 15% of it, and no caller has more than 0.5%.
 
 | Work | Share |
@@ -65,6 +68,8 @@ Resolving ownership registers took 3%, and now has a direct path for a single as
 
 ## Open points
 
+- **The target is not verified.** On 32 idle cores, `catch-up --backlog 3000000` on five sites did not end within 130 s in three runs, set-up included. Version 0.3.0 needs
+  85 to 90 s. The phase that is slower is not known.
 - **Late locking is not built.** Where sites share objects, cuts stay at 250 ms, and a local call can wait that long. The threshold of one in 200 is a guess, which `--shared-paths` can test.
 - **The pauses of a catch-up remain**, and are not replaced by a byte rate.
 - Header deltas are folded by each replica. The leader could write the whole header of a directory that it has locked exclusively, and put it into the run.

@@ -101,6 +101,8 @@ describe the code as it was when they were written. [The manual](../README.md#do
 - [A budget for messages](message-budget.md)
 - [Commits and round trips for small files](small-files.md)
 - [Speed of the file data path](data-path-speed.md)
+- [Compression of file data](compression.md)
+- [Creates beside large writes](upload-queue.md)
 - [Latency through a mount](mount-latency.md)
 - [The requests behind a call through a mount](mount-requests.md)
 - [What the fixes of 0.3.0 cost](cost-of-0.3.0.md)

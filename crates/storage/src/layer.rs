@@ -22,13 +22,16 @@ pub(crate) struct LayerView<'a> {
 }
 
 impl<'a> LayerView<'a> {
-    pub fn iter_changes(&self, range: &KeyRange) -> impl Iterator<Item = Change<'a>> {
-        self.sections.iter().flat_map(move |section| section.iter_changes(range))
+    pub fn iter_changes(&self, range: &KeyRange) -> impl Iterator<Item = Change<'a>> + use<'a> {
+        Vec::from_iter(self.sections.iter().map(|section| section.iter_changes(range))).into_iter().flatten()
     }
 }
 
 /// The net changes of `layers`, which are oldest first, in `range` and in ascending key order.
-pub(crate) fn merge_layers<'a>(layers: &[&LayerView<'a>], range: &KeyRange) -> impl Iterator<Item = Change<'a>> {
+pub(crate) fn merge_layers<'a>(
+    layers: &[&LayerView<'a>],
+    range: &KeyRange,
+) -> impl Iterator<Item = Change<'a>> + use<'a> {
     let changes = layers.iter().map(|layer| layer.iter_changes(range));
     let mut cursors = Vec::from_iter(changes.filter_map(|mut changes| Some((changes.next()?, changes))));
     std::iter::from_fn(move || {
@@ -47,7 +50,7 @@ pub(crate) fn merge_layers<'a>(layers: &[&LayerView<'a>], range: &KeyRange) -> i
     })
 }
 
-fn get_tag_range(range: &KeyRange) -> RangeInclusive<u8> {
+pub(crate) fn get_tag_range(range: &KeyRange) -> RangeInclusive<u8> {
     let last_tag = match range.end.as_deref() {
         None => u8::MAX,
         Some([]) => 0,

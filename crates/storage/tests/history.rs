@@ -135,7 +135,11 @@ impl Model {
             if uses_runs {
                 run_writes.push((key.clone(), kind, value.clone()));
             } else {
-                self.node.table.delete(&key);
+                if choice == 0 {
+                    self.node.table.delete(&key)
+                } else {
+                    self.node.table.put(&key, &value)
+                }
                 self.node.table.record_history(&key, kind, if choice == 0 { &[] } else { &value }, id);
             }
             rows.extend((choice == 1).then_some((key, value)));
@@ -268,6 +272,47 @@ fn released_history_shrinks_to_one_row_for_each_live_row() {
     node.write_checkpoint();
     assert_eq!(node.count_history_rows(), 100);
     assert_eq!(node.table.get_as_of(&get_key(999), 5), Some(encode_counter(7)));
+}
+
+#[test]
+fn unchanged_rows_share_their_bytes_with_their_history() {
+    let get_key = |index: u32| [&[1][..], &index.wrapping_mul(2654435761).to_be_bytes()].concat();
+    let get_value = |index: u32| {
+        let mut random = Random(index.into());
+        Vec::from_iter((0..200).map(|_| random.generate_below(256) as u8))
+    };
+    for uses_runs in [false, true] {
+        let mut node = Node::open(SimulatedDisk::new(0));
+        for batch in 0..33 {
+            let rows =
+                Vec::from_iter((batch * 1000..(batch + 1) * 1000).map(|index| (get_key(index), get_value(index))));
+            let id = WriteId { timestamp: u64::from(batch) + 1, ..WriteId::default() };
+            if uses_runs {
+                let writes = rows.iter().map(|(key, value)| (&key[..], WriteKind::Insert, &value[..]));
+                node.table.install_run(&PreparedRun::build(writes, HistoryTags::new(&[1])), id);
+            } else {
+                for (key, value) in &rows {
+                    node.table.insert(key, value);
+                    node.table.record_history(key, WriteKind::Insert, value, id);
+                }
+            }
+            node.write_checkpoint();
+        }
+        let disk = node.disk.to_shared();
+        let names = disk.list_files().unwrap();
+        let file_bytes: u64 = names.iter().map(|name| disk.open_file(name).unwrap().get_length().unwrap()).sum();
+        assert!(
+            names.len() < 12 && file_bytes < 33_000 * 240,
+            "{file_bytes} bytes in {names:?}, uses_runs={uses_runs}"
+        );
+
+        node = Node::open(node.disk.clone());
+        assert_eq!(node.count_history_rows(), 33_000);
+        for index in (0..33_000).step_by(97) {
+            let values = [0, 1].map(|offset| node.table.get_as_of(&get_key(index), u64::from(index / 1000) + offset));
+            assert_eq!(values, [None, Some(get_value(index).into())]);
+        }
+    }
 }
 
 #[test]

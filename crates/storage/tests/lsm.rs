@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 
 use pandofs_runtime_host::HostDisk;
 use pandofs_storage::testing::{TestRuntime, check_against_model};
-use pandofs_storage::{Database, Engine, EngineReader, KeyRange, LsmEngine, LsmOptions, ScanLimit};
+use pandofs_storage::{Database, Engine, EngineReader, KeyRange, LOG_TAG, LsmEngine, LsmOptions, ScanLimit};
 use pandofs_types::ShardId;
 use tempfile::tempdir;
 
@@ -186,6 +186,33 @@ fn large_merges_compress_their_rows() {
     assert!((0..4000u32).all(|index| table.get(&index.to_be_bytes()).unwrap() == build_value(index)));
     let rows = table.scan(&KeyRange::all(), ScanLimit::UNLIMITED);
     assert!(rows.into_iter().map(|(_, value)| value).eq((0..4000).map(build_value)));
+}
+
+#[test]
+fn log_rows_are_rewritten_only_if_they_pile_up() {
+    let (directory, runtime) = (tempdir().unwrap(), TestRuntime::new());
+    let options = LsmOptions { uses_compaction_threads: false, ..LsmOptions::default() };
+    let engine = LsmEngine::open(HostDisk::open(directory.path()).unwrap(), &options).unwrap();
+    let database = Database::new(runtime.clone(), Arc::new(engine));
+    let table = database.get_table(ShardId(1));
+    let append_rows = |indexes: std::ops::Range<u8>| {
+        for index in indexes {
+            table.insert([LOG_TAG, index], [index; 20_000]);
+            runtime.run_to_completion(database.write_checkpoint()).unwrap();
+        }
+    };
+    append_rows(0..20);
+    let files = list_run_files(directory.path());
+    assert_eq!(files.len(), 20);
+
+    table.discard_range(KeyRange::new(vec![LOG_TAG], vec![LOG_TAG, 15]));
+    runtime.run_to_completion(database.write_checkpoint()).unwrap();
+    let remaining_files = list_run_files(directory.path());
+    assert!(remaining_files.len() == 5 && remaining_files.iter().all(|path| files.contains(path)));
+
+    append_rows(20..60);
+    assert!(list_run_files(directory.path()).len() < 24);
+    assert!(table.scan(&KeyRange::all(), ScanLimit::UNLIMITED).iter().map(|(_, value)| value[0]).eq(15..60));
 }
 
 #[test]

@@ -31,6 +31,7 @@ struct BufferedWrite {
     is_compressed: bool,
 }
 
+#[derive(Clone)]
 pub(crate) struct HistoryFilter {
     retention: Retention,
     combiner: DeltaCombiner,
@@ -73,28 +74,22 @@ impl HistoryFilter {
         }
     }
 
-    /// Keys must ascend.
+    /// Buffers `row`, and returns true, unless it is deleted or [`Self::flush_row`] must precede it. Keys must ascend.
     #[inline]
-    pub fn add_row(&mut self, row: StoredRow, sink: &mut RowSink) -> io::Result<()> {
-        let StoredRow { change: Change { key, value, is_new }, is_compressed } = row;
-        let Some(value) = value else {
-            // Only a table without a retention has deleted history rows.
-            self.flush_row(sink)?;
-            return sink(row);
-        };
+    pub fn add_row(&mut self, row: StoredRow) -> bool {
+        let StoredRow { change: Change { key, value: Some(value), is_new }, is_compressed } = row else { return false };
         let HistoryKey { prefix, timestamp, kind, .. } = HistoryKey::decode_stored(key);
-        if *prefix != self.buffer[..self.prefix_length] {
-            self.flush_row(sink)?;
-            self.prefix_length = prefix.len();
+        if !self.input.is_empty() && *prefix != self.buffer[..self.prefix_length] {
+            return false;
         }
+        self.prefix_length = prefix.len();
         let (key, value) = (self.append_bytes(key), self.append_bytes(value));
         self.input.push(BufferedWrite { key, value, timestamp, kind, is_new, is_compressed });
-        Ok(())
+        true
     }
 
-    pub fn finish(mut self, sink: &mut RowSink) -> io::Result<HistoryStatistics> {
-        self.flush_row(sink)?;
-        Ok(self.statistics)
+    pub fn into_statistics(self) -> HistoryStatistics {
+        self.statistics
     }
 
     #[inline]
@@ -109,7 +104,7 @@ impl HistoryFilter {
     }
 
     /// Filters and writes the buffered history of one row.
-    fn flush_row(&mut self, sink: &mut RowSink) -> io::Result<()> {
+    pub fn flush_row(&mut self, sink: &mut RowSink) -> io::Result<()> {
         let mut segment_start = 0;
         while let Some(write) = self.input.pop() {
             let next = self.input.last();
@@ -126,7 +121,6 @@ impl HistoryFilter {
             sink(self.to_stored_row(&write))?;
         }
         self.buffer.clear();
-        self.prefix_length = 0;
         Ok(())
     }
 

@@ -74,7 +74,7 @@ impl<'a> HistoryKey<'a> {
     #[inline]
     pub fn decode(key: &'a [u8]) -> Option<Self> {
         let (&trailer, rest) = key.split_last().filter(|_| Self::has_history_tag(key))?;
-        let suffix_length = if trailer & WRITER_FLAG == 0 { 12 } else { 20 };
+        let suffix_length = get_stamp_length(trailer) - 1;
         let (prefix, suffix) = rest.split_at(rest.len().checked_sub(suffix_length)?);
         let kinds = [WriteKind::Insert, WriteKind::Put, WriteKind::Delete, WriteKind::Delta];
         Some(Self {
@@ -87,9 +87,17 @@ impl<'a> HistoryKey<'a> {
 
     /// The key of the row that was written.
     pub fn to_row_key(self) -> Bytes {
-        let mut key = self.prefix[..self.prefix.len() - self.padding_length].to_vec();
-        key[0] -= TAG_OFFSET;
+        let mut key = Vec::new();
+        self.write_row_key(&mut key);
         key.into()
+    }
+
+    /// Replaces the content of `output` by the key of the row that was written.
+    #[inline]
+    pub(crate) fn write_row_key(self, output: &mut Vec<u8>) {
+        output.clear();
+        output.extend_from_slice(&self.prefix[..self.prefix.len() - self.padding_length]);
+        output[0] -= TAG_OFFSET;
     }
 
     #[inline]
@@ -103,8 +111,14 @@ impl<'a> HistoryKey<'a> {
     }
 }
 
+/// The number of bytes that follow the [`HistoryKey::prefix`] in a key whose last byte is `trailer`.
 #[inline]
-fn encode_prefix(row_key: &[u8], output: &mut Vec<u8>) {
+pub(crate) fn get_stamp_length(trailer: u8) -> usize {
+    if trailer & WRITER_FLAG == 0 { 13 } else { 21 }
+}
+
+#[inline]
+pub(crate) fn encode_prefix(row_key: &[u8], output: &mut Vec<u8>) {
     output.clear();
     output.extend_from_slice(row_key);
     output[0] += TAG_OFFSET;

@@ -37,6 +37,11 @@ impl HistoryStatistics {
         *bucket = Bucket { timestamp: bucket.timestamp.max(timestamp), row_count: bucket.row_count + row_count };
     }
 
+    /// A copy to which all retained rows move.
+    pub fn take_retained_rows(&mut self) -> Self {
+        Self { timestamp_bounds: self.timestamp_bounds, buckets: std::mem::take(&mut self.buckets) }
+    }
+
     pub fn estimate_garbage_row_count(&self, retention: &Retention) -> u64 {
         let buckets = self.buckets.values().filter(|bucket| !retention.contains(bucket.timestamp));
         buckets.map(|bucket| bucket.row_count).sum()

@@ -2,6 +2,7 @@
 //!
 //! A row is three LEB128 integers, a key suffix and a value. The integers are the number of key bytes shared with the
 //! previous row of the block, the length of the suffix, and eight times the length of the value plus the flags.
+//! A value can end with a stamp (see `history_view`). Its flags are then those of a compressed deletion.
 
 use std::borrow::Cow;
 use std::io;
@@ -10,11 +11,13 @@ use std::ops::Range;
 use bytes::Bytes;
 
 use crate::Change;
+use crate::history::get_stamp_length;
 use crate::lsm::compression::decompress_value;
 
 const DELETION_FLAG: usize = 1;
 const NEW_FLAG: usize = 2;
 const COMPRESSED_FLAG: usize = 4;
+const STAMP_FLAGS: usize = DELETION_FLAG | COMPRESSED_FLAG;
 const FLAG_BITS: u32 = 3;
 
 #[derive(Clone, Copy)]
@@ -75,19 +78,24 @@ pub(crate) fn count_shared_bytes(left: &[u8], right: &[u8]) -> usize {
     count + left[count..].iter().zip(&right[count..]).take_while(|(left, right)| left == right).count()
 }
 
+/// `stamp` is empty unless `row` has a value that is not compressed.
 #[inline]
-pub(crate) fn append_row(buffer: &mut Vec<u8>, previous_key: &[u8], row: StoredRow) {
+pub(crate) fn append_row(buffer: &mut Vec<u8>, previous_key: &[u8], row: StoredRow, stamp: &[u8]) {
     let StoredRow { change: Change { key, value, is_new }, is_compressed } = row;
     let shared_length = count_shared_bytes(previous_key, key);
     let flags = usize::from(value.is_none()) * DELETION_FLAG
         + usize::from(is_new) * NEW_FLAG
-        + usize::from(is_compressed) * COMPRESSED_FLAG;
+        + usize::from(is_compressed) * COMPRESSED_FLAG
+        + usize::from(!stamp.is_empty()) * STAMP_FLAGS;
     let value = value.unwrap_or_default();
     append_integer(buffer, shared_length);
     append_integer(buffer, key.len() - shared_length);
-    append_integer(buffer, value.len() << FLAG_BITS | flags);
+    append_integer(buffer, (value.len() + stamp.len()) << FLAG_BITS | flags);
     buffer.extend_from_slice(&key[shared_length..]);
     buffer.extend_from_slice(value);
+    if !stamp.is_empty() {
+        buffer.extend_from_slice(stamp);
+    }
 }
 
 /// The location of a row in a buffer.
@@ -95,6 +103,7 @@ pub(crate) fn append_row(buffer: &mut Vec<u8>, previous_key: &[u8], row: StoredR
 pub(crate) struct EncodedRow {
     pub shared_length: usize,
     pub suffix: Range<usize>,
+    value_end: usize,
     /// The next row starts here.
     pub end: usize,
     flags: usize,
@@ -106,10 +115,21 @@ impl EncodedRow {
     pub fn parse(buffer: &[u8], mut offset: usize) -> Option<Self> {
         let shared_length = read_integer(buffer, &mut offset)?;
         let suffix_length = read_integer(buffer, &mut offset)?;
-        let flags = read_integer(buffer, &mut offset)?;
+        let mut flags = read_integer(buffer, &mut offset)?;
         let suffix = offset..offset.checked_add(suffix_length)?;
         let end = suffix.end.checked_add(flags >> FLAG_BITS).filter(|&end| end <= buffer.len())?;
-        Some(Self { shared_length, suffix, end, flags })
+        let mut value_end = end;
+        if flags & STAMP_FLAGS == STAMP_FLAGS {
+            value_end = end.checked_sub(get_stamp_length(buffer[end - 1])).filter(|&end| end >= suffix.end)?;
+            flags -= STAMP_FLAGS;
+        }
+        Some(Self { shared_length, suffix, value_end, end, flags })
+    }
+
+    /// It is empty if the row has none.
+    #[inline]
+    pub fn get_stamp<'a>(&self, buffer: &'a [u8]) -> &'a [u8] {
+        &buffer[self.value_end..self.end]
     }
 
     /// Turns `key`, which is that of the previous row of `buffer`, into that of this row.
@@ -121,7 +141,7 @@ impl EncodedRow {
 
     #[inline]
     pub fn to_stored_row<'a>(&self, key: &'a [u8], buffer: &'a [u8]) -> StoredRow<'a> {
-        let value = (self.flags & DELETION_FLAG == 0).then(|| &buffer[self.suffix.end..self.end]);
+        let value = (self.flags & DELETION_FLAG == 0).then(|| &buffer[self.suffix.end..self.value_end]);
         let change = Change { key, value, is_new: self.flags & NEW_FLAG != 0 };
         StoredRow { change, is_compressed: self.flags & COMPRESSED_FLAG != 0 }
     }

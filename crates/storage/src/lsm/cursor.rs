@@ -35,7 +35,7 @@ impl<'a> Cursor<'a> {
     pub fn open(run: &'a Run, age: usize, range: &KeyRange) -> io::Result<Option<Box<Self>>> {
         let index = &run.summary.index;
         let start = match &run.history_view {
-            Some(view) => view.find_block(index, &range.start),
+            Some(_) => HistoryView::find_block(index, &range.start),
             None => index.find_block(&range.start),
         };
         let mut cursor = Box::new(Self {
@@ -92,23 +92,22 @@ impl<'a> Cursor<'a> {
     }
 
     fn advance_in_view(&mut self, view: &HistoryView) -> io::Result<bool> {
-        while self.parse_next_row()? {
+        loop {
+            if self.row.end == self.block.len() {
+                let next = view.skip_blocks(&self.run.summary.index, self.remaining_blocks.start, &self.row_key);
+                if next > self.remaining_blocks.start {
+                    (self.remaining_blocks.start, self.buffered_blocks) = (next, next..next);
+                }
+            }
+            if !self.parse_next_row()? {
+                return Ok(false);
+            }
             self.row.restore_key(&self.block, &mut self.row_key);
-            if view.tags.contains_key(&self.row_key) {
-                let kind = self.row.to_stored_row(&self.row_key, &self.block).change.get_kind();
-                view.encode_key(&self.row_key, kind, &mut self.key);
+            if view.encode_key(&self.row, &self.row_key, &self.block, &mut self.key) {
                 self.head = KeyHead::new(&self.key);
                 return Ok(true);
             }
-            // The blocks that have only rows of this tag are skipped.
-            if let Some(tag) = self.row_key.first().filter(|_| self.row.end == self.block.len())
-                && let next = self.run.summary.index.find_block(&[tag + 1])
-                && next > self.remaining_blocks.start
-            {
-                (self.remaining_blocks.start, self.buffered_blocks) = (next, next..next);
-            }
         }
-        Ok(false)
     }
 
     #[inline]
@@ -138,37 +137,72 @@ impl<'a> Cursor<'a> {
     }
 }
 
+/// Iterates over the net change that some runs make to each key of a range.
+pub(crate) struct MergeCursor<'a> {
+    /// Ordered by `Cursor::precedes`. For a few runs, this is faster than a heap.
+    #[allow(clippy::vec_box)]
+    cursors: Vec<Box<Cursor<'a>>>,
+    end: Option<(KeyHead, &'a [u8])>,
+    /// The first this many cursors have the current key. It is 0 at the end.
+    current_count: usize,
+}
+
+impl<'a> MergeCursor<'a> {
+    /// `runs` are newest first.
+    pub fn open<'b: 'a>(runs: impl Iterator<Item = &'b Run>, range: &'a KeyRange) -> io::Result<Self> {
+        let mut cursors = Vec::new();
+        for (age, run) in runs.enumerate() {
+            if let Some(cursor) = Cursor::open(run, age, range)? {
+                cursors.insert(0, cursor);
+                sift_cursor(&mut cursors);
+            }
+        }
+        let mut result =
+            Self { cursors, end: range.end.as_deref().map(|end| (KeyHead::new(end), end)), current_count: 0 };
+        result.advance().map(|()| result)
+    }
+
+    #[inline]
+    pub fn get_row(&self) -> Option<StoredRow<'_>> {
+        let oldest = &self.cursors[self.current_count.checked_sub(1)?];
+        let mut row = self.cursors[0].get_row();
+        if self.current_count > 1 {
+            row.change.is_new = oldest.get_row().change.is_new;
+        }
+        Some(row)
+    }
+
+    #[inline]
+    pub fn advance(&mut self) -> io::Result<()> {
+        for index in (0..self.current_count).rev() {
+            if self.cursors[index].advance()? {
+                sift_cursor(&mut self.cursors[index..]);
+            } else {
+                self.cursors.remove(index);
+            }
+        }
+        self.current_count = match self.cursors.split_first() {
+            Some((newest, others)) if self.end.is_none_or(|(head, key)| newest.compare_key(head, key).is_lt()) => {
+                1 + others.iter().take_while(|other| newest.compare_key(other.head, &other.key).is_eq()).count()
+            }
+            _ => 0,
+        };
+        Ok(())
+    }
+}
+
 /// Visits the net change that `runs`, newest first, make to each key in `range`, until `visitor` breaks.
 pub(crate) fn visit_rows<'a>(
     runs: impl Iterator<Item = &'a Run>,
     range: &KeyRange,
     mut visitor: impl FnMut(StoredRow) -> io::Result<ControlFlow<()>>,
 ) -> io::Result<ControlFlow<()>> {
-    // Ordered by `Cursor::precedes`. For a few runs, this is faster than a heap.
-    let mut cursors = Vec::new();
-    for (age, run) in runs.enumerate() {
-        if let Some(cursor) = Cursor::open(run, age, range)? {
-            cursors.insert(0, cursor);
-            sift_cursor(&mut cursors);
-        }
-    }
-    let end = range.end.as_deref().map(|end| (KeyHead::new(end), end));
-    while let Some((newest, others)) = cursors.split_first()
-        && end.is_none_or(|(head, key)| newest.compare_key(head, key).is_lt())
-    {
-        let last_index = others.iter().take_while(|other| newest.compare_key(other.head, &other.key).is_eq()).count();
-        let mut row = newest.get_row();
-        row.change.is_new = cursors[last_index].get_row().change.is_new;
+    let mut cursor = MergeCursor::open(runs, range)?;
+    while let Some(row) = cursor.get_row() {
         if visitor(row)?.is_break() {
             return Ok(ControlFlow::Break(()));
         }
-        for index in (0..=last_index).rev() {
-            if cursors[index].advance()? {
-                sift_cursor(&mut cursors[index..]);
-            } else {
-                cursors.remove(index);
-            }
-        }
+        cursor.advance()?;
     }
     Ok(ControlFlow::Continue(()))
 }

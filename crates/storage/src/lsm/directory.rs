@@ -26,14 +26,14 @@ use serde::{Deserialize, Serialize};
 use crate::lsm::checksum::{append_checksum, create_corruption_error, is_damage, verify_checksum};
 use crate::lsm::engine::LsmOptions;
 use crate::lsm::family::Family;
-use crate::lsm::history_view::HistoryView;
+use crate::lsm::history_view::{Installation, StampSummary};
 use crate::lsm::run::Run;
 use crate::lsm::run_writer::NewRun;
 use crate::lsm::tables::Tables;
 use crate::{DiscardedRanges, EngineReader, RETENTION_KEY, Retention};
 
 const VERSION: u32 = 2;
-/// It lacks [`Manifest::history_views`].
+/// It lacks [`Manifest::installations`].
 const FIRST_VERSION: u32 = 1;
 /// An empty file of release 0.1.0.
 const LOCK_NAME: &str = "lock";
@@ -45,8 +45,8 @@ const STAGING_NAME: &str = "manifest.new";
 struct Manifest {
     run_ids: BTreeMap<Family, Vec<RunId>>,
     discarded: BTreeMap<ShardId, DiscardedRanges>,
-    /// For the files that a history family shares with the family of their rows.
-    history_views: BTreeMap<RunId, HistoryView>,
+    /// For the installed files that a history family lists.
+    installations: BTreeMap<RunId, Installation>,
 }
 
 /// It displays as the name of the file.
@@ -160,13 +160,22 @@ impl Directory {
     }
 
     fn load_tables(&self, manifest: Manifest, shards: &[ShardId]) -> io::Result<Tables> {
-        let Manifest { run_ids, discarded, history_views } = manifest;
+        let Manifest { run_ids, discarded, installations } = manifest;
         let mut tables = Tables { discarded, ..Tables::default() };
         for (&family, ids) in &run_ids {
+            // The family of the rows precedes that of their history.
+            let row_runs = tables.get_runs(Family { keys: family.keys.get_row_family(), ..family });
             let load_run = |id: &RunId| {
-                let run = Run::load(*id, self.disk.open_file(&id.to_string())?)?;
-                let view = history_views.get(id).filter(|_| family.keys.has_history_tags());
-                Ok(Arc::new(view.and_then(|view| view.create_run(&run)).unwrap_or(run)))
+                let run = match row_runs.iter().find(|run| run.id == *id) {
+                    Some(run) => run.clone(),
+                    None => Arc::new(Run::load(*id, self.disk.open_file(&id.to_string())?)?),
+                };
+                let view = match installations.get(id) {
+                    _ if !family.keys.has_history_tags() => None,
+                    Some(installation) => installation.create_view(&run),
+                    None => StampSummary::create_view(&run),
+                };
+                Ok(view.map_or(run, Arc::new))
             };
             match ids.iter().map(load_run).collect() {
                 Err(error) if is_damage(&error) => self.mark_damaged(family.shard, &error)?,
@@ -265,8 +274,9 @@ fn encode_manifest(tables: &Tables) -> Vec<u8> {
     let list_ids = |runs: &[Arc<Run>]| runs.iter().map(|run| run.id).collect();
     let run_ids = tables.runs.iter().map(|(&family, runs)| (family, list_ids(runs)));
     let run_ids = run_ids.chain(tables.damaged.values().flat_map(BTreeMap::clone)).collect();
-    let history_views = tables.iter_runs().filter_map(|run| Some((run.id, run.history_view?))).collect();
-    let manifest = Manifest { run_ids, discarded: tables.discarded.clone(), history_views };
+    let installations =
+        tables.iter_runs().filter_map(|run| Some((run.id, run.history_view.as_ref()?.get_installation()?))).collect();
+    let manifest = Manifest { run_ids, discarded: tables.discarded.clone(), installations };
     let mut bytes = [&VERSION.to_le_bytes()[..], &encode(&manifest)].concat();
     append_checksum(&mut bytes, 0);
     bytes

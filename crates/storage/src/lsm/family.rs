@@ -10,32 +10,53 @@ use crate::{HistoryKey, KeyRange};
 const TAG_SHIFT: u32 = 4;
 const FAMILY_COUNT: u8 = 16;
 
+/// The first byte of rows that are appended to queues, and discarded by range. The engine rewrites them only if they pile up.
+pub const LOG_TAG: u8 = 0xF2;
+
 /// The keys with the same first four bits.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) struct KeyFamily(u8);
 
 impl KeyFamily {
+    /// The keys with [`LOG_TAG`]. The runs of the family with their first four bits can have older ones, from earlier releases.
+    pub const LOG: Self = Self(FAMILY_COUNT);
+
+    /// It is never [`Self::LOG`].
     #[inline]
     pub fn new(key: &[u8]) -> Self {
         Self(key.first().map_or(0, |tag| tag >> TAG_SHIFT))
     }
 
     pub fn iter_all() -> impl Iterator<Item = Self> {
-        (0..FAMILY_COUNT).map(Self)
+        (0..=FAMILY_COUNT).map(Self)
     }
 
     pub fn has_history_tags(self) -> bool {
-        HistoryKey::has_history_tag(&[self.0 << TAG_SHIFT])
+        self < Self::LOG && HistoryKey::has_history_tag(&[self.0 << TAG_SHIFT])
     }
 
-    pub fn get_history_family(self) -> Self {
-        Self(self.0 + (TAG_OFFSET >> TAG_SHIFT))
+    pub fn get_history_family(self) -> Option<Self> {
+        Some(Self(self.0 + (TAG_OFFSET >> TAG_SHIFT))).filter(|family| family.has_history_tags())
     }
 
-    pub fn get_range(self) -> KeyRange {
-        let encode_bound = |index: u8| Bytes::copy_from_slice(&[index << TAG_SHIFT]);
-        let start = if self.0 == 0 { Bytes::new() } else { encode_bound(self.0) };
-        KeyRange { start, end: (self.0 + 1 < FAMILY_COUNT).then(|| encode_bound(self.0 + 1)) }
+    /// The inverse of [`Self::get_history_family`]. Any other family is its own result.
+    pub fn get_row_family(self) -> Self {
+        if self.has_history_tags() { Self(self.0 - (TAG_OFFSET >> TAG_SHIFT)) } else { self }
+    }
+
+    /// The keys that a checkpoint writes to this family.
+    pub fn list_ranges(self) -> Vec<KeyRange> {
+        let create_range = |start: u8, end: Option<u8>| KeyRange {
+            start: if start == 0 { Bytes::new() } else { vec![start].into() },
+            end: end.map(|end| vec![end].into()),
+        };
+        match self {
+            Self::LOG => vec![create_range(LOG_TAG, Some(LOG_TAG + 1))],
+            _ if self == Self::new(&[LOG_TAG]) => {
+                vec![create_range(self.0 << TAG_SHIFT, Some(LOG_TAG)), create_range(LOG_TAG + 1, None)]
+            }
+            _ => vec![create_range(self.0 << TAG_SHIFT, Some((self.0 + 1) << TAG_SHIFT))],
+        }
     }
 
     /// It can also hold for a range that ends at the start of this family.
@@ -55,5 +76,9 @@ impl Family {
     #[inline]
     pub fn new(shard: ShardId, key: &[u8]) -> Self {
         Self { shard, keys: KeyFamily::new(key) }
+    }
+
+    pub fn get_history_family(self) -> Option<Self> {
+        Some(Self { keys: self.keys.get_history_family()?, ..self })
     }
 }

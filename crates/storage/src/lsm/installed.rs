@@ -29,7 +29,7 @@ impl InstalledRun {
     /// They have no key in common.
     fn iter_runs(&self) -> impl Iterator<Item = (KeyFamily, &Run)> {
         self.files.iter().flat_map(|file| {
-            let history = file.history.as_ref().map(|run| (file.family.get_history_family(), run));
+            let history = file.family.get_history_family().zip(file.history.as_ref());
             [(file.family, &*file.rows)].into_iter().chain(history)
         })
     }

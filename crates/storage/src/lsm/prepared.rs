@@ -20,11 +20,11 @@ use crate::lsm::checksum::{append_checksum, create_corruption_error, verify_chec
 use crate::lsm::cursor::visit_rows;
 use crate::lsm::directory::RunId;
 use crate::lsm::family::KeyFamily;
-use crate::lsm::history_view::HistoryView;
+use crate::lsm::history_view::Installation;
 use crate::lsm::installed::{InstalledFile, InstalledRun};
 use crate::lsm::run::Run;
 use crate::lsm::run_writer::{RunOptions, RunWriter};
-use crate::{Change, HistoryTags, KeyHead, KeyRange, ScanLimit, WriteId, WriteKind};
+use crate::{Change, HistoryKey, HistoryTags, KeyHead, KeyRange, LOG_TAG, ScanLimit, WriteId, WriteKind};
 
 #[derive(Serialize, Deserialize)]
 struct Header {
@@ -37,7 +37,7 @@ struct Header {
 struct FileHeader {
     family: KeyFamily,
     length: usize,
-    /// See [`HistoryView::deletion_count`].
+    /// See [`Installation::deletion_count`].
     deletion_count: u64,
 }
 
@@ -54,13 +54,14 @@ impl PreparedRun {
     ///
     /// # Panics
     ///
-    /// If one of `writes` is a delta.
+    /// If one of `writes` is a delta, or writes a log row or a history row.
     pub fn build<'a>(
         writes: impl IntoIterator<Item = (&'a [u8], WriteKind, &'a [u8])>,
         history_tags: HistoryTags,
     ) -> Self {
-        let convert = |(key, kind, value)| {
-            assert_ne!(kind, WriteKind::Delta, "a run cannot hold the delta of the key {key:02x?}");
+        let convert = |(key, kind, value): (&'a [u8], _, _)| {
+            let is_reserved = key.first() == Some(&LOG_TAG) || HistoryKey::has_history_tag(key);
+            assert!(kind != WriteKind::Delta && !is_reserved, "a run cannot hold the {kind:?} of the key {key:02x?}");
             Change { key, value: (kind != WriteKind::Delete).then_some(value), is_new: kind == WriteKind::Insert }
         };
         let changes = Vec::from_iter(writes.into_iter().map(convert));
@@ -73,7 +74,7 @@ impl PreparedRun {
         let mut bytes = Vec::new();
         let get_family = |(head, _): &(KeyHead, &Change)| KeyFamily::new(&[head.get_tag()]);
         for rows in order.chunk_by(|left, right| get_family(left) == get_family(right)) {
-            let mut writer = RunWriter::create_in_memory(RunOptions { is_oldest: false, is_compressed: true });
+            let mut writer = RunWriter::new(None, RunOptions { is_oldest: false, is_compressed: true });
             let mut deletion_count = 0;
             for writes in rows.chunk_by(|left, right| compare(left, right).is_eq()) {
                 let change = Change { is_new: writes[0].1.is_new, ..*writes[writes.len() - 1].1 };
@@ -138,8 +139,8 @@ impl PreparedRun {
     pub(crate) fn create_installed_run(&self, WriteId { timestamp, index, .. }: WriteId) -> InstalledRun {
         let files = self.header.files.iter().zip(&self.files).map(|(header, (bytes, rows))| {
             let FileHeader { family, deletion_count, .. } = *header;
-            let history = HistoryView { tags: self.header.history_tags, timestamp, index, deletion_count };
-            InstalledFile { family, bytes: bytes.clone(), rows: rows.clone(), history: history.create_run(rows) }
+            let history = Installation { tags: self.header.history_tags, timestamp, index, deletion_count };
+            InstalledFile { family, bytes: bytes.clone(), rows: rows.clone(), history: history.create_view(rows) }
         });
         InstalledRun { files: files.collect(), byte_count: self.bytes.len() }
     }

@@ -3,7 +3,7 @@
 //! | Part | Content |
 //! |---|---|
 //! | Each block | rows (see `block`) in their stored form (see `compression`) |
-//! | Summary | the encoded [`Summary`], its [`HistoryStatistics`] if it has them, checksum |
+//! | Summary | the encoded [`Summary`], its [`HistoryStatistics`] if it has them, or empty ones and its [`StampSummary`]; checksum |
 //! | Footer | the offset of the summary, as a little-endian `u64` |
 
 use std::cmp::Ordering;
@@ -23,7 +23,7 @@ use crate::lsm::compression::unpack_block;
 use crate::lsm::cursor::Cursor;
 use crate::lsm::directory::RunId;
 use crate::lsm::filter::Filter;
-use crate::lsm::history_view::HistoryView;
+use crate::lsm::history_view::{HistoryView, StampSummary};
 use crate::{KeyHead, KeyRange};
 
 const FOOTER_BYTES: u64 = 8;
@@ -41,7 +41,7 @@ pub(crate) struct TagStatistics {
 }
 
 /// The end offset and the last key of each block.
-#[derive(Clone, Default, Serialize, Deserialize)]
+#[derive(Default, Serialize, Deserialize)]
 pub(crate) struct BlockIndex {
     heads: Vec<KeyHead>,
     /// The ends of the block in the file, and of its last key's tail in `tails`.
@@ -57,10 +57,11 @@ impl BlockIndex {
         self.ends.push((end_offset, self.tails.len()));
     }
 
-    pub fn shrink_to_fit(&mut self) {
+    pub fn into_shared(mut self) -> Arc<Self> {
         self.heads.shrink_to_fit();
         self.ends.shrink_to_fit();
         self.tails.shrink_to_fit();
+        Arc::new(self)
     }
 
     pub fn get_block_count(&self) -> usize {
@@ -110,15 +111,33 @@ impl BlockIndex {
     }
 }
 
+mod shared_index {
+    use serde::{Deserializer, Serializer};
+
+    use super::*;
+
+    pub fn serialize<S: Serializer>(index: &Arc<BlockIndex>, serializer: S) -> Result<S::Ok, S::Error> {
+        BlockIndex::serialize(index, serializer)
+    }
+
+    pub fn deserialize<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Arc<BlockIndex>, D::Error> {
+        BlockIndex::deserialize(deserializer).map(BlockIndex::into_shared)
+    }
+}
+
 /// The part of a run that stays in memory.
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct Summary {
-    pub index: BlockIndex,
+    /// Shared with a history view.
+    #[serde(with = "shared_index")]
+    pub index: Arc<BlockIndex>,
     pub filter: Filter,
     pub tags: Vec<TagStatistics>,
     /// Only for history rows.
     #[serde(skip)]
     pub history: Option<HistoryStatistics>,
+    #[serde(skip)]
+    pub stamps: Option<StampSummary>,
 }
 
 pub(crate) struct Run {
@@ -137,8 +156,7 @@ impl Run {
     }
 
     pub fn load(id: RunId, file: Arc<dyn File>) -> io::Result<Self> {
-        let mut summary = read_summary(id, &*file)?;
-        summary.index.shrink_to_fit();
+        let summary = read_summary(id, &*file)?;
         Ok(Self::new(id, file, summary))
     }
 
@@ -227,7 +245,9 @@ fn read_summary(id: RunId, file: &dyn File) -> io::Result<Summary> {
     file.read_at(&mut bytes, start)?;
     let bytes = verify_checksum(&bytes).ok_or_else(corrupt)?;
     let add_statistics = |(summary, history)| Summary { history: Some(history), ..summary };
-    decode(bytes).or_else(|_| decode(bytes).map(add_statistics)).map_err(|_| corrupt())
+    let add_stamps = |(summary, _, stamps): (_, HistoryStatistics, _)| Summary { stamps: Some(stamps), ..summary };
+    let summary = decode(bytes).map(add_stamps).or_else(|_| decode(bytes).map(add_statistics));
+    summary.or_else(|_| decode(bytes)).map_err(|_| corrupt())
 }
 
 /// The row with `key`, if any. It restores no key. `None` if the block is malformed or ends below `key`.

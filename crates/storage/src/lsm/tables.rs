@@ -2,14 +2,16 @@
 
 use std::collections::BTreeMap;
 use std::io;
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use bytes::Bytes;
 use pandofs_types::ShardId;
 
+use crate::layer::get_tag_range;
 use crate::lsm::cursor::visit_rows;
 use crate::lsm::directory::RunId;
-use crate::lsm::family::Family;
+use crate::lsm::family::{Family, KeyFamily, LOG_TAG};
 use crate::lsm::filter::PrefixHash;
 use crate::lsm::history_view::HistoryView;
 use crate::lsm::run::Run;
@@ -27,6 +29,15 @@ pub(crate) struct Tables {
 impl Tables {
     pub fn get_runs(&self, family: Family) -> &[Arc<Run>] {
         self.runs.get(&family).map_or(&[], Vec::as_slice)
+    }
+
+    /// The runs that can have keys of `family` with a first byte in `tags`, newest first.
+    fn iter_family_runs(&self, family: Family, tags: RangeInclusive<u8>) -> impl Iterator<Item = &Run> {
+        let has_log = tags.contains(&LOG_TAG) && family.keys == KeyFamily::new(&[LOG_TAG]);
+        let log_runs = if has_log { self.get_runs(Family { keys: KeyFamily::LOG, ..family }) } else { &[] };
+        let may_have_tag =
+            move |run: &&Arc<Run>| !has_log || run.summary.tags.iter().any(|each| tags.contains(&each.tag));
+        log_runs.iter().chain(self.get_runs(family).iter().filter(may_have_tag)).map(Arc::as_ref)
     }
 
     pub fn get_discarded_ranges(&self, shard: ShardId) -> DiscardedRanges {
@@ -58,10 +69,9 @@ pub(crate) fn select_runs<'a>(
 
 impl EngineReader for Tables {
     fn get(&self, shard: ShardId, key: &[u8]) -> io::Result<Option<Bytes>> {
-        for run in select_runs(
-            self.get_runs(Family::new(shard, key)).iter().map(Arc::as_ref),
-            Some(KeyHead::new(key).get_prefix()),
-        ) {
+        let head = KeyHead::new(key);
+        let runs = self.iter_family_runs(Family::new(shard, key), head.get_tag()..=head.get_tag());
+        for run in select_runs(runs, Some(head.get_prefix())) {
             if let Some(value) = run.get(key)? {
                 return Ok(value);
             }
@@ -70,9 +80,10 @@ impl EngineReader for Tables {
     }
 
     fn scan(&self, shard: ShardId, range: &KeyRange, visitor: &mut RowVisitor) -> io::Result<()> {
-        let last_family = Family::new(shard, range.end.as_deref().unwrap_or(&[u8::MAX]));
-        for (_, runs) in self.runs.range(Family::new(shard, &range.start)..=last_family) {
-            let runs = select_runs(runs.iter().map(Arc::as_ref), range.get_common_prefix());
+        let tags = get_tag_range(range);
+        for keys in KeyFamily::iter_all().filter(|&keys| keys != KeyFamily::LOG && keys.overlaps(range)) {
+            let runs =
+                select_runs(self.iter_family_runs(Family { shard, keys }, tags.clone()), range.get_common_prefix());
             if visit_rows(runs, range, |row| Ok(visitor(row.change.key, row.unpack_value()?.as_deref())))?.is_break() {
                 break;
             }

@@ -13,8 +13,8 @@ use proptest::test_runner::{Config, RngAlgorithm, TestRng, TestRunner};
 
 use super::TestRuntime;
 use crate::{
-    Database, DiscardedRanges, Engine, EngineReader, HistoryTags, KeyRange, PreparedRun, RowVisitor, ScanLimit,
-    TableChanges, TableReader, TableSnapshot, WriteId, WriteKind,
+    Database, DiscardedRanges, Engine, EngineReader, HistoryTags, KeyRange, LOG_TAG, PreparedRun, RowVisitor,
+    ScanLimit, TableChanges, TableReader, TableSnapshot, WriteId, WriteKind,
 };
 
 const SHARDS: [ShardId; 2] = [ShardId(0), ShardId(u16::MAX)];
@@ -80,7 +80,9 @@ fn build_key(index: u8) -> Bytes {
         0 => return Bytes::new(),
         1..8 => 0,
         8..16 => 1,
-        16..120 => 0x20,
+        16..104 => 0x20,
+        104..112 => LOG_TAG - 1,
+        112..120 => LOG_TAG,
         _ => u8::MAX,
     };
     let stem = [tag, index / 8];
@@ -262,7 +264,10 @@ impl Process {
             Operation::InstallRun(ref batches) => {
                 let mut writes = Vec::new();
                 for &(first_key, key_count, value, prefers_insert) in batches {
-                    for key in (first_key..KEY_COUNT.min(first_key + key_count)).map(build_key) {
+                    for key in (first_key..KEY_COUNT.min(first_key + key_count))
+                        .map(build_key)
+                        .filter(|key| !key.starts_with(&[LOG_TAG]))
+                    {
                         let is_absent =
                             rows.remove(&key).is_none() && !discarded.iter().any(|range| range.contains(&key));
                         let put = if is_absent && prefers_insert { WriteKind::Insert } else { WriteKind::Put };

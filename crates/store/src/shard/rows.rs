@@ -27,7 +27,7 @@
 use std::ops::Deref;
 
 use pandofs_runtime::codec::decode;
-use pandofs_storage::{KeyRange, Table};
+use pandofs_storage::{KeyRange, LOG_TAG, Table};
 use pandofs_transport::{ShardId, SiteId};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -42,7 +42,6 @@ pub const FIRST_RESERVED_TAG: u8 = 0xF0;
 
 pub(crate) const STATE_KEY: &[u8] = &[0xF0];
 pub(crate) const MARKS_KEY: &[u8] = &[0xF1];
-const LOG_TAG: u8 = 0xF2;
 pub(crate) const INTENT_PREFIX: &[u8] = &[0xF3];
 const DECISION_TAG: u8 = 0xF4;
 const VOLUME_TAG: u8 = 0xF5;

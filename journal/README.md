@@ -36,6 +36,7 @@ describe the code as it was when they were written. [The manual](../README.md#do
 - [Replication and the site-wide merge](merge-protocol.md)
 - [Storing and removing a backlog](backlog-storage.md)
 - [Inbox frames, staged rows and long turns](inbox-frames.md)
+- [Sorted runs, table readers and shared history](sorted-runs.md)
 - [Overload](overload.md)
 - [Flow control between sites](wan-flow-control.md)
 

@@ -22,6 +22,8 @@ clear error without effect. The rows are those of the first three tables of the 
 | A lease outlasts a mount that is stopped by a signal | A watchdog process expires the attributes. |
 | A write in a private directory is public after a restored move | [Merges report undone moves](private-directories.md). |
 | Zeroed bytes and lost stores of mappings | [No page has data where the kernel can zero it](zeroed-pages.md). Two timeouts implied success. After an objection, they fail the next save. |
+| Old bytes or `EPERM` beside more than four mounts, or after a merge | [Each watcher is awaited](refreshes.md). |
+| An untraceable `RWF_APPEND` overwrites an append | It fails with `EINTR`. |
 
 ### No fix is possible
 
@@ -33,6 +35,7 @@ clear error without effect. The rows are those of the first three tables of the 
 | `fstat`, mappings and `sendfile` of a reader beside a writer or a running program of its mount | One kernel inode has one size and one page cache. `sendfile` was not probed. |
 | Zeros in a read beside a truncation | ext4 gave them in 564 of 1,000 rounds. |
 | The offset after an append, beside another mount's unsaved append | The kernel computes it before any request, and [three attempts](bugs/open-files/append-offset-misses-other-mount.md) failed. |
+| Old bytes or `EPERM` on a mount whose own call is waiting for the file | The kernel ignores attributes during such a call. [Waiting was built](refreshes.md), and deadlocked. |
 | A removed FIFO shows old attributes | The kernel sends no request when it opens one. [`ESTALE` was built](working-directories.md#limits), and broke `fchmod` of an open FIFO. |
 | A conflict copy has an overwritten version | [`rm f` is also how a user keeps the copy](bugs/merges/overwritten-version-remains.md). |
 
@@ -44,6 +47,7 @@ Three further rows were accepted earlier, and only their new cases were reviewed
 |---|---|
 | An old name, attribute or page, on a mount that is frozen, cut off or starved, or whose clocks stop | The kernel may cache, and a dead mount does not block writers. The cases pass with `--no-cache`, where a `stat` takes 1.6 ms instead of 6 µs. |
 | Zeros for a preempted reader outside the mount's PID namespace, before Linux 6.6 or with a descriptor from inside | A cached read needs no request, and a handle can be mapped. That follows from reading, and has no probe of its own. |
+| An untraceable `RWF_APPEND` goes into fresh zeros, or beyond a lowered end | A `pwrite` at that offset succeeds. The probe shows that both send the same request. |
 | A temporary file is taken for the successor of a deleted file | Temporary files that outrun the link leave the lag bounded. Both jobs make identical calls. The safe rule was built, and failed four simulator tests. |
 
 ### Accepted by design, and not shown to be unfixable
@@ -55,8 +59,7 @@ Three further rows were accepted earlier, and only their new cases were reviewed
 
 | Bug | State |
 |---|---|
-| Old bytes or `EPERM` beside more than four mounts, after a merge, or under a new leader | A fix exists: wait for each mount that has the file open. |
-| An untraceable `RWF_APPEND` overwrites an append | A fix exists: fail the write. |
+| Old bytes or `EPERM` on a watcher that a new leader does not know yet, or of a file on another shard than the commit's coordinator | **Not agreed.** No attempt is recorded. The leader could delay such replies by one poll interval, and wait for the other shards. |
 
 ## Replaced tests
 

@@ -197,7 +197,7 @@ fn log_rows_are_rewritten_only_if_they_pile_up() {
     let table = database.get_table(ShardId(1));
     let append_rows = |indexes: std::ops::Range<u8>| {
         for index in indexes {
-            table.insert([LOG_TAG, index], [index; 20_000]);
+            table.put([LOG_TAG, index], [index; 20_000]);
             runtime.run_to_completion(database.write_checkpoint()).unwrap();
         }
     };

@@ -52,8 +52,6 @@ profile `derive_history` took 0.45% of the nodes' CPU, all appends to the write 
 
 - The next step is a profile of the full benchmark. Candidates are the compaction of the setup's history rows, which can continue into the
   measurement, and the more frequent checkpoints: history rows count towards the write buffer.
-- A row that has never changed is stored twice. A creation timestamp in the live row would make its history row unnecessary, but the first change must
-  then copy the row, which is a read that followers do not make today.
+- A row and its newest history row now [share their bytes](sorted-runs.md). The figures above precede that.
 - The filter buffers the history of one row, and a read of a busy directory's header applies all its unfolded deltas on the event loop.
 - The collector scans the history of all files in addition to the live rows.
-- A merge path that writes sorted runs must store what `derive_history` yields.

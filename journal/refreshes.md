@@ -13,6 +13,8 @@ there were at most four watchers. Nothing waited for the refreshes of a merge. `
 | Which watchers does a commit await? | All, except those that are queued for the delegation to write and have never asked for pages. The appenders of a busy log are nearly all queued. | Only those that have used the file since their last refresh. Pages can be dropped, but the size and the owner cannot, and their use is invisible. |
 | What waits for a merge's refreshes? | The replies that show that file. They carry no lease meanwhile. | The merge. One slow mount would stall all files of the site. |
 | How long? | While the watcher runs. It polls every 60 ms until it has served the recall, and fences its handles if its kernel needs 8 s. | A fixed 250 ms, which a busy machine exceeds. |
+| What does a new leader do, which knows no watchers? | It counts all as silent since its start, and so shows no existing file for 250 ms. | Storing the watches. Each open would cost a log write. |
+| Who waits for the files of a commit on other shards? | The client, with one more call to each of those shards. | Asking while the rows are locked whether there are watchers. One can arrive afterwards. |
 | When has the kernel adopted an owner? | When the mount reads it back. | After one reply. The kernel ignores a reply that an invalidation overtakes. |
 
 A refresh can wait for the reply to its own mount's commit. So a commit cancels the wait for its author's earlier refreshes, and each wait leads to an earlier commit.
@@ -35,7 +37,7 @@ That size is outdated after another mount's unsaved append. The mount then corre
 
 ## Open points
 
-- A watcher that is silent for 250 ms counts as stopped, because [P9](../docs/promises.md) limits that delay. A new leader knows no watchers until they poll it.
-- The kernel ignores all attributes during a truncation, and during an allocation or a cached write that extends the file. If one waits for the delegation, nobody waits for that watcher.
+- A watcher that is silent for 250 ms counts as stopped, because [P9](../docs/promises.md) limits that delay. So a mount that gets no processor
+  for that long misses the wait too. That happened at a load of 187, so the cases that use real mounts are extended ones.
+- The kernel ignores all attributes during a truncation, and during an allocation or a cached write that extends the file, as the probe `waiting_edit` shows for the first and the last. If one waits for the delegation, nobody waits for that watcher.
   A second change also waits in the background while the update for the first waits for the page of a fill. Waiting for it deadlocked `reader_splits_append`.
-- The reply to a commit waits only for the refreshes of the files on its coordinator's shard.

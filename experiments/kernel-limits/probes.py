@@ -1,6 +1,7 @@
 #!/usr/bin/env python3
 """Prints what the kernel tells a FUSE server about some system calls. It needs root, and two processors. See README.md."""
 
+import ctypes
 import mmap
 import multiprocessing
 import os
@@ -9,6 +10,7 @@ import subprocess
 import tempfile
 import time
 from collections.abc import Callable, Iterator
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing, contextmanager
 from functools import partial
 from multiprocessing.connection import Connection
@@ -17,6 +19,7 @@ from pathlib import Path
 from server import LIBC, Request, Server
 
 CLONE_NEWNS, MS_RECURSIVE_PRIVATE, IN_ALL_EVENTS = 0x20000, 0x44000, 0xFFF
+AT_EMPTY_PATH, AT_STATX_FORCE_SYNC, AT_STATX_DONT_SYNC, STATX_BASIC_STATS = 0x1000, 0x2000, 0x4000, 0x7FF
 PROCESS_CONTEXT = multiprocessing.get_context("fork")
 Steps = Callable[[Path], Iterator[str]]
 
@@ -168,6 +171,35 @@ def probe_per_call_append() -> None:
     trace_steps(Server(b"old"), write_line)
 
 
+def probe_waiting_edit() -> None:
+    def read_size(root: Path, name: str) -> Iterator[str]:
+        descriptor = os.open(root / "file", os.O_WRONLY if name == "direct write" else os.O_RDWR)
+        edit = partial(os.ftruncate, descriptor, 2) if name == "truncation" else partial(os.pwrite, descriptor, b"x", 3)
+        future = ThreadPoolExecutor().submit(edit)
+        time.sleep(0.2)
+        yield "setup of a new size"
+        status = ctypes.create_string_buffer(256)
+        read_status = partial(LIBC.statx, descriptor, b"")
+        # The update can wait for the page of the write.
+        ThreadPoolExecutor().submit(read_status, AT_EMPTY_PATH | AT_STATX_FORCE_SYNC, STATX_BASIC_STATS, status)
+        time.sleep(0.2)
+        read_status(AT_EMPTY_PATH | AT_STATX_DONT_SYNC, STATX_BASIC_STATS, status)
+        yield f"during a {name}, a reply with size 100 leaves size {struct.unpack_from('40xQ', status)[0]}"
+        yield "setup of the reply"
+        future.exception()
+
+    def apply_step(text: str) -> None:
+        if "new size" in text:
+            server.content = bytes(100)
+        elif "the reply" in text:
+            server.fail_held_requests()
+
+    for name in "direct write", "cached write", "truncation":
+        server = Server(b"old")
+        server.held_names = {"WRITE", "SETATTR"}
+        trace_steps(server, partial(read_size, name=name), apply_step)
+
+
 def probe_stopped_server() -> None:
     def read_mode(root: Path) -> Iterator[str]:
         descriptor = os.open(root / "file", os.O_PATH)
@@ -216,6 +248,7 @@ for probe in (
     probe_shared_pages,
     probe_running_program,
     probe_per_call_append,
+    probe_waiting_edit,
     probe_stopped_server,
     probe_late_reply,
 ):

@@ -12,7 +12,7 @@ from pathlib import Path
 from typing import NamedTuple
 
 LIBC = ctypes.CDLL(None, use_errno=True)
-OPCODES = {1: "LOOKUP", 2: "FORGET", 3: "GETATTR", 14: "OPEN", 15: "READ", 16: "WRITE", 18: "RELEASE", 20: "FSYNC"}
+OPCODES = {1: "LOOKUP", 2: "FORGET", 3: "GETATTR", 4: "SETATTR", 14: "OPEN", 15: "READ", 16: "WRITE", 18: "RELEASE", 20: "FSYNC"}
 OPCODES |= {25: "FLUSH", 26: "INIT", 34: "ACCESS", 36: "INTERRUPT", 38: "DESTROY", 42: "FORGET", 50: "SYNCFS"}
 REQUEST_HEADER, REPLY_HEADER = struct.Struct("IIQQIII4x"), struct.Struct("IiQ")
 ROOT_NODE, DIRECTORY_NODE, FIRST_FILE_NODE = 1, 2, 3
@@ -32,6 +32,8 @@ class Server:
     def __init__(self, content: bytes = bytes(4096), options: str = "default_permissions", device: str = "") -> None:
         self.content, self.file_node, self.file_mode = content, FIRST_FILE_NODE, 0o755
         self.attribute_timeout = self.attribute_delay = self.write_back_delay = 0.0
+        self.held_names: set[str] = set()
+        self.held_request_ids: list[int] = []
         self.requests: list[Request] = []
         self.path, self.connection = Path(tempfile.mkdtemp()), os.open("/dev/fuse", os.O_RDWR)
         options = f"fd={self.connection},rootmode=40000,user_id=0,group_id=0,allow_other,{options}"
@@ -47,6 +49,10 @@ class Server:
     def drop_pages(self, node: int) -> None:
         self.send_message(0, NOTIFY_INVAL_INODE, struct.pack("Qqq", node, 0, 0))
 
+    def fail_held_requests(self) -> None:
+        while self.held_request_ids:
+            self.send_message(self.held_request_ids.pop(), -errno.EIO, b"")
+
     def send_message(self, request_id: int, status: int, body: bytes) -> None:
         os.write(self.connection, REPLY_HEADER.pack(REPLY_HEADER.size + len(body), status, request_id) + body)
 
@@ -59,7 +65,9 @@ class Server:
             _, opcode, request_id, node, *_ = REQUEST_HEADER.unpack_from(message)
             request = Request(OPCODES.get(opcode, str(opcode)), node, message[REQUEST_HEADER.size :])
             self.requests.append(request)
-            if request.name not in ("FORGET", "INTERRUPT"):
+            if request.name in self.held_names:
+                self.held_request_ids.append(request_id)
+            elif request.name not in ("FORGET", "INTERRUPT"):
                 reply = self.create_reply(request)
                 self.send_message(request_id, -errno.ENOSYS if reply is None else 0, reply or b"")
 

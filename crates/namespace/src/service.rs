@@ -137,7 +137,7 @@ impl NamespaceService {
                 let response = self.serve_mutation(shard, &user, request_id, &body.call, cache.as_ref()).await;
                 if let Ok(Response::Reply(reply) | Response::Leased(Ok(reply), _)) = &response {
                     self.end_lock_waits(shard, body.holder, &body.call, reply);
-                    self.wait_for_refreshes(shard, body.holder, reply).await;
+                    self.wait_for_refreshes(shard, body.holder, reply).await?;
                     self.pass_on_access(shard, &body.call).await?;
                     self.keep_written_directories(shard, reply).await;
                 }
@@ -146,7 +146,8 @@ impl NamespaceService {
             (None, _) => Err(StoreError::InvalidRequest),
         };
         if let Ok(Response::Reply(reply) | Response::Leased(Ok(reply), _)) = &response {
-            self.wait_for_merge_refreshes(shard, body.holder, reply).await;
+            let result = self.wait_for_merge_refreshes(shard, body.holder, reply).await;
+            result.map_err(|error| if body.call.is_mutation() { StoreError::OutcomeUnknown } else { error })?;
         }
         if let Ok(response) = &mut response {
             redirect_removed_member(&self.state, shard, &body.call, response);

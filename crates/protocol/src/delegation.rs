@@ -141,6 +141,7 @@ pub struct NewDelegation {
 }
 
 /// Changes different files in one transaction. The reply follows the refreshes of the files on the shard of the first.
+/// [`FileReport::Committed`] waits for the others.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct CommitFiles {
     pub ticket: u64,
@@ -256,6 +257,8 @@ pub enum FileReport {
     Cancel { inode: Inode, ticket: u64 },
     /// Starts a watch while a change of the file waits for the client's lease. That change then also waits for a refresh.
     WatchChange { inode: Inode, buffer: BufferId },
+    /// The reply waits for the refreshes after the client's commit of the file, which another shard has coordinated.
+    Committed { inode: Inode },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -1,17 +1,17 @@
 //! The poll of one shard, through which a client renews its delegations, reports its watches and gets recalls.
 
 use std::cell::{Cell, RefCell};
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 
-use futures_util::future::join;
-use pandofs_protocol::timing::{FILE_POLL_TIME, POLL_TIME};
+use futures_util::future::{join, join_all};
+use pandofs_protocol::timing::{FILE_POLL_TIME, POLL_TIME, WRITE_LEASE};
 use pandofs_protocol::{BufferId, Call, FilePoll, FileRecalls, FileReport, Reply, Request, Response, Sequence};
 use pandofs_transport::{Service, ShardId};
 
 use super::buffer::Buffer;
 use crate::rpc::connection::{ATTEMPT_TIMEOUT, MAX_RETRY_DELAY};
-use crate::{Client, Credentials};
+use crate::{Client, Credentials, Inode};
 
 /// Bounds the size of a poll.
 const MAX_REPORT_COUNT: usize = 1024;
@@ -50,6 +50,27 @@ impl Client {
             is_watch_scheduled: Cell::new(false),
         };
         self.shared.open_files.sessions.borrow_mut().entry(shard).or_insert_with(|| Rc::new(create_session())).clone()
+    }
+
+    /// Follows a commit of `inodes`. Its reply has waited only for the watchers on the shard of the first.
+    pub(super) async fn wait_for_other_shards(&self, inodes: impl Iterator<Item = Inode>) {
+        let (mut reports, mut first_shard) = (BTreeMap::<_, Vec<_>>::new(), None);
+        for inode in inodes {
+            let shard = self.get_home_shard(inode);
+            if *first_shard.get_or_insert(shard) != shard {
+                reports.entry(shard).or_default().push(FileReport::Committed { inode });
+            }
+        }
+        if reports.is_empty() {
+            return;
+        }
+        let calls = reports.into_iter().map(async |(shard, reports)| {
+            while self.get_session(shard).call_leader(self, reports.clone(), None).await.is_none() {
+                self.get_runtime().sleep_with_jitter(MAX_RETRY_DELAY).await;
+            }
+        });
+        // The watchers of a shard without a leader are cut off, and the commit is saved.
+        let _ = self.get_runtime().run_with_timeout(WRITE_LEASE, join_all(calls)).await;
     }
 
     /// Names this client in `pandofs status` if it blocks other writers, such as `HOST:MOUNT_POINT`.

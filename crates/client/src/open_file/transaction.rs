@@ -142,7 +142,14 @@ impl Client {
                 Err(error @ Error::OutcomeUnknown { .. }) => {
                     members.iter().for_each(|member| member.buffer.record_failure(error))
                 }
-                result => return expect_reply!(result?, Commits),
+                result => {
+                    let result = expect_reply!(result?, Commits)?;
+                    if members.len() > 1 && matches!(result, CommitResult::Committed(_)) {
+                        Box::pin(self.wait_for_other_shards(members.iter().map(|member| member.commit.file.inode)))
+                            .await;
+                    }
+                    return Ok(result);
+                }
             }
             self.get_runtime().sleep(self.get_timeouts().retry_delay).await;
         }

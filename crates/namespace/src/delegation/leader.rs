@@ -111,6 +111,17 @@ impl FileLeader {
         self.wait_for_machine(|machine, now| machine.find_watcher_wait(&recalls, now)).await
     }
 
+    /// Like [`Self::wait_for_watchers`], but first lets the watchers of the previous leader report.
+    pub(super) async fn wait_for_all_watchers(
+        &self,
+        inode: Inode,
+        author: Option<HolderId>,
+        list_recalls: impl FnOnce(&Machine, Inode, Option<HolderId>) -> Vec<(HolderId, Sequence)>,
+    ) -> Result<(), StoreError> {
+        self.wait_for_machine(|machine, now| machine.find_term_start_wait(inode, now)).await?;
+        self.wait_for_watchers(inode, author, list_recalls).await
+    }
+
     async fn wait_for_machine(&self, find_wait: impl Fn(&Machine, Duration) -> Option<Wait>) -> Result<(), StoreError> {
         loop {
             let Some(wait) = find_wait(&self.get_machine(), self.get_time()) else { return Ok(()) };

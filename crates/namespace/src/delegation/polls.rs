@@ -8,7 +8,7 @@ use pandofs_store::{Interrupt, ReadView, StoreError};
 use pandofs_transport::ShardId;
 
 use super::leader::FileLeader;
-use super::machine::{Decision, Event, WatchRequest};
+use super::machine::{Decision, Event, Machine, WatchRequest};
 use crate::file::File;
 use crate::locks::get_file_lock;
 use crate::service::NamespaceService;
@@ -31,6 +31,11 @@ impl NamespaceService {
             let tokens: Vec<_> = self.store.reads.read(poll.shard, read_tokens).await?;
             for ((request, known), token) in watches.into_iter().zip(tokens) {
                 leader.handle_event(Event::LateWatch { request, is_outdated: token != Some(known) });
+            }
+        }
+        for report in &poll.reports {
+            if let &FileReport::Committed { inode } = report {
+                Box::pin(leader.wait_for_all_watchers(inode, Some(holder), Machine::list_commit_refreshes)).await?;
             }
         }
         loop {
@@ -88,6 +93,7 @@ fn apply_report(
         FileReport::WatchChange { inode, buffer } => {
             Event::WatchDuringChange(WatchRequest { inode, holder, buffer, ticket, has_pages: true })
         }
+        FileReport::Committed { .. } => return None,
         FileReport::Served(sequence) => Event::Served(holder, sequence),
         FileReport::Unwatch { buffer } => Event::Unwatch { holder, buffer, ticket },
         FileReport::Cancel { inode, ticket } => {

@@ -3,6 +3,7 @@
 use pandofs_protocol::cache::LeasedValue;
 use pandofs_protocol::{
     AccessLevel, Acquisition, Call, CommitResult, HolderId, Inode, Reply, Request, Response, Sequence,
+    is_directory_inode,
 };
 use pandofs_store::StoreError;
 use pandofs_transport::ShardId;
@@ -87,6 +88,7 @@ impl NamespaceService {
             let machine = leader.get_machine();
             let recalls = machine.list_merge_refreshes(inode, holder);
             machine.is_mapped_by_other(inode, holder)
+                || !is_directory_inode(inode) && machine.find_term_start_wait(inode, leader.get_time()).is_some()
                 || !recalls.is_empty() && machine.find_watcher_wait(&recalls, leader.get_time()).is_some()
         };
         let record_content = |inode| drop(leader.handle_event(Event::ContentSent(inode, holder)));
@@ -110,36 +112,62 @@ impl NamespaceService {
     }
 
     /// Returns once the other watchers of the file in `reply` have told their kernels of its merges. Call it after the read.
-    pub async fn wait_for_merge_refreshes(&self, shard: ShardId, reader: Option<HolderId>, reply: &Reply) {
+    pub async fn wait_for_merge_refreshes(
+        &self,
+        shard: ShardId,
+        reader: Option<HolderId>,
+        reply: &Reply,
+    ) -> Result<(), StoreError> {
         let (inode, level) = match reply {
             Reply::Attributes(attributes) if attributes.version.is_some() => (attributes.inode, None),
-            Reply::File(file) => (file.attributes.inode, None),
+            Reply::File(file) if !file.is_created => (file.attributes.inode, None),
             Reply::Acquisition(Acquisition::Granted(grant)) if let Some(file) = &grant.visible => {
                 (file.attributes.inode, Some(grant.level))
             }
-            _ => return,
+            _ => return Ok(()),
         };
-        let Ok(leader) = self.state.file_leaders.get_leader(shard) else { return };
-        // The refreshes themselves must not wait for each other.
-        let is_refresh = level == Some(AccessLevel::Committed)
-            && reader.is_some_and(|reader| leader.get_machine().is_refreshing(inode, reader));
-        if !is_refresh && !leader.get_machine().list_merge_refreshes(inode, reader).is_empty() {
-            // The watchers of a deposed leader compare versions with the next.
-            let _ = Box::pin(leader.wait_for_watchers(inode, reader, Machine::list_merge_refreshes)).await;
+        if self.state.shards.get_home_shard(inode) != shard {
+            return Ok(());
         }
+        let leader = self.state.file_leaders.get_leader(shard)?;
+        let needs_wait = {
+            let machine = leader.get_machine();
+            // The refreshes themselves must not wait for each other.
+            let is_refresh = level == Some(AccessLevel::Committed)
+                && reader.is_some_and(|reader| machine.is_refreshing(inode, reader));
+            !is_refresh
+                && (machine.find_term_start_wait(inode, leader.get_time()).is_some()
+                    || !machine.list_merge_refreshes(inode, reader).is_empty())
+        };
+        if needs_wait {
+            Box::pin(leader.wait_for_all_watchers(inode, reader, Machine::list_merge_refreshes)).await?;
+        }
+        Ok(())
     }
 
-    /// Returns once the watchers of the files on `shard` that `reply` shows as changed have told their kernels.
-    pub async fn wait_for_refreshes(&self, shard: ShardId, author: Option<HolderId>, reply: &Reply) {
-        let inodes = match reply {
-            Reply::Commits(CommitResult::Committed(files)) => files.iter().flatten().map(|each| each.inode).collect(),
-            Reply::Attributes(attributes) if attributes.version.is_some() => vec![attributes.inode],
-            _ => return,
+    /// Returns once the watchers of the files on `shard` that `reply` shows as changed have told their kernels. After an error
+    /// the client repeats its request at the next leader, which then runs only this part.
+    pub async fn wait_for_refreshes(
+        &self,
+        shard: ShardId,
+        author: Option<HolderId>,
+        reply: &Reply,
+    ) -> Result<(), StoreError> {
+        let (inodes, list_recalls): (_, fn(&Machine, _, _) -> _) = match reply {
+            Reply::Commits(CommitResult::Committed(files)) => {
+                (files.iter().flatten().map(|each| each.inode).collect(), Machine::list_commit_refreshes)
+            }
+            Reply::Attributes(attributes) if attributes.version.is_some() => {
+                (vec![attributes.inode], Machine::list_refreshes)
+            }
+            _ => return Ok(()),
         };
-        let Ok(leader) = self.state.file_leaders.get_leader(shard) else { return };
-        for inode in inodes {
-            // The change is committed, and the watchers of a deposed leader compare versions with the next.
-            let _ = Box::pin(leader.wait_for_watchers(inode, author, Machine::list_refreshes)).await;
+        for inode in inodes.into_iter().filter(|&inode| self.state.shards.get_home_shard(inode) == shard) {
+            let leader = self.state.file_leaders.get_leader(shard).or(Err(StoreError::OutcomeUnknown))?;
+            Box::pin(leader.wait_for_all_watchers(inode, author, list_recalls))
+                .await
+                .or(Err(StoreError::OutcomeUnknown))?;
         }
+        Ok(())
     }
 }

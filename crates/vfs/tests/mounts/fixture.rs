@@ -67,6 +67,11 @@ impl Fixture {
         writer.close().await.unwrap();
     }
 
+    /// The only data shard.
+    pub fn get_home_shard(&self) -> pandofs_transport::ShardId {
+        pandofs_protocol::ShardMap::new(&self.cluster.layout).get_home_shard(Inode::ROOT)
+    }
+
     pub async fn read_saved_content(&self) -> Vec<u8> {
         self.create_client(AUSTIN).read_file(PATH).await.unwrap().to_vec()
     }

@@ -145,3 +145,25 @@ fn read_beside_another_mounts_rewrites_returns_whole_versions() {
         fixture.repeat_during(rewrite, read).await;
     });
 }
+
+#[test]
+fn commit_at_a_new_leader_waits_for_the_kernels_of_idle_mounts() {
+    run_test(b"old", async |fixture| {
+        let (cluster, mut readers) = (&fixture.cluster, Vec::new());
+        for _ in 0..6 {
+            readers.push(fixture.open_on_new_mount(READ).await);
+        }
+        let writer = fixture.open_on_new_mount(APPEND).await;
+        let shard = fixture.get_home_shard();
+        for expected_size in 4..8 {
+            // Without leases, nothing else delays the first commit of a leader.
+            cluster.simulation.sleep(std::time::Duration::from_secs(15)).await;
+            let leader = cluster.find_leader(AUSTIN, shard).await.unwrap();
+            writer.write_at(0, b"x").await.unwrap();
+            cluster.kill_node(leader);
+            writer.sync().await.unwrap();
+            assert!(readers.iter().all(|reader| reader.get_cached_size() == expected_size));
+            cluster.restart_node(leader);
+        }
+    });
+}

@@ -151,6 +151,7 @@ struct Context<'a> {
 
 pub(super) struct Machine {
     timeouts: LeaderTimeouts,
+    has_predecessor: bool,
     sessions: Sessions,
     watches: Watches,
     files: BTreeMap<Inode, FileState>,
@@ -164,7 +165,7 @@ impl Machine {
             sessions.open_session(row.holder, Duration::ZERO);
             files.insert(inode, FileState::inherit_row(inode, row));
         }
-        Self { timeouts, sessions, watches: Watches::default(), files }
+        Self { timeouts, has_predecessor: term > 1, sessions, watches: Watches::default(), files }
     }
 
     pub fn handle_event(&mut self, event: Event, now: Duration) -> Actions {
@@ -342,6 +343,21 @@ impl Machine {
     /// The recalls for which the reply to that change waits.
     pub fn list_refreshes(&self, inode: Inode, author: Option<HolderId>) -> Vec<(HolderId, Sequence)> {
         self.watches.list_refreshes(inode, false).filter(|&(holder, _)| Some(holder) != author).collect()
+    }
+
+    /// The same for a commit. A later committer has the version, and can be waiting for a refresh of `author`.
+    pub fn list_commit_refreshes(&self, inode: Inode, author: Option<HolderId>) -> Vec<(HolderId, Sequence)> {
+        let (mut recalls, committers) =
+            (self.list_refreshes(inode, author), self.watches.list_later_committers(inode, author));
+        recalls.retain(|(holder, _)| !committers.contains(holder));
+        recalls
+    }
+
+    /// The watchers of the previous leader have been silent since the start of the term. Until they count as stopped, they can
+    /// still report a watch of `inode`.
+    pub fn find_term_start_wait(&self, inode: Inode, now: Duration) -> Option<Wait> {
+        (self.has_predecessor && now < self.timeouts.watcher)
+            .then_some(Wait { signal: Signal::File(inode), deadline: self.timeouts.watcher })
     }
 
     /// The recalls for which a reply waits that shows `inode` to `reader`. A merge has no reply that could wait instead.

@@ -18,6 +18,8 @@ struct Watch {
     has_pages: bool,
     /// Whether the buffer has ever been granted pages without needing them for a write.
     has_reader: bool,
+    /// Orders the last commits of the watchers of a file.
+    committed_at: Sequence,
     page_recall: Option<Sequence>,
     /// The refreshes that can be unserved, oldest first.
     refreshes: Vec<Refresh>,
@@ -164,10 +166,19 @@ impl Watches {
     /// `author` commits on the latest version. Its refreshes can wait for the reply to that commit, so nobody may wait for them.
     pub fn waive_refreshes(&mut self, inode: Inode, author: HolderId, sessions: &mut Sessions, context: &mut Context) {
         for (_, watch) in self.list_watches_mut(inode).filter(|(watcher, _)| watcher.0 == author) {
+            watch.committed_at = sessions.allocate_sequence();
             for refresh in watch.refreshes.drain(..) {
                 sessions.remove_recall(author, refresh.sequence, context);
             }
         }
+    }
+
+    /// The holders that have committed `inode` after the last commit of `author`.
+    pub fn list_later_committers(&self, inode: Inode, author: Option<HolderId>) -> Vec<HolderId> {
+        let commits = || self.list_watches(inode).map(|((holder, _), watch)| (holder, watch.committed_at));
+        let own = commits().filter(|&(holder, _)| Some(holder) == author).map(|(_, sequence)| sequence).max();
+        let is_later = |sequence| own.is_some_and(|own| own != Sequence::default() && sequence > own);
+        commits().filter(|&(_, sequence)| is_later(sequence)).map(|(holder, _)| holder).collect()
     }
 
     /// The last one of each watcher. It can be served.

@@ -38,8 +38,8 @@ impl MaintenanceWorker {
     async fn run_due_work(&self, step: &mut JobStep) -> Result<(), JobAborted> {
         let (state, shard) = (&*self.state, self.shard);
         if shard == ShardId::TOPOLOGY {
-            let mut collection = Collection::start(state, step, &[]).await?;
-            for (shard, inodes) in collection.purge_records(state, step)? {
+            let mut collection = Collection::default();
+            for (shard, inodes) in collection.purge_records(state, step).await? {
                 step.send(shard, encode(&Message::PurgeDirectories(inodes)));
             }
             return collection.prune_records(state, step).await;

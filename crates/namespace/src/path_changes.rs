@@ -8,7 +8,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use pandofs_crdt::{Inode, PathChange, Timestamp};
-use pandofs_storage::{KeyRange, ScanLimit, Table};
+use pandofs_storage::ScanLimit;
 use pandofs_store::{Interrupt, LockMode, Store, Transaction, Write, WriteBatch};
 use pandofs_transport::{ShardId, SiteId};
 
@@ -43,24 +43,9 @@ pub(crate) struct PathChangeIndex {
     changes: BTreeMap<(Inode, SiteId), Timestamp>,
     /// By former parent and directory.
     departures: BTreeMap<((Inode, Inode), SiteId), Timestamp>,
-    /// The stored rows that it lacks since its table was opened.
-    unloaded: Option<KeyRange>,
 }
 
 impl PathChangeIndex {
-    pub fn create_unloaded() -> Self {
-        Self { unloaded: Some(ranges::get_path_change_range(u64::MAX)), ..Self::default() }
-    }
-
-    /// Returns whether any rows remain.
-    pub fn load_next_rows(&mut self, table: &Table) -> bool {
-        let Some(range) = self.unloaded.take() else { return false };
-        let rows = table.scan(&range, PAGE_LIMIT);
-        rows.iter().filter_map(|(key, _)| RowKey::decode(key)).for_each(|key| self.mirror_row(&key, true));
-        self.unloaded = rows.last().map(|(key, _)| range.start_after(key));
-        self.unloaded.is_some()
-    }
-
     pub fn mirror_row(&mut self, key: &RowKey, is_present: bool) {
         let &RowKey::PathChange { timestamp, directory, former_parent } = key else { return };
         update_newest(&mut self.changes, directory, timestamp, is_present);

@@ -5,24 +5,22 @@
 //! is a function of its records. Every reader sees all committed rows all the same: an excerpt first applies those on its
 //! paths, and any other reader all that remain.
 //!
-//! A merge can [detach](TopologyMirror::detach_topology) the topology, to use it on another thread. The mirror then counts as
-//! not loaded: it serves excerpts from the table, as after a restart, and queues what commits for the topology's return.
+//! Local calls and queries read this copy. Jobs have [their own](crate::topology_worker).
 
-use std::cell::{Cell, Ref, RefCell, RefMut};
+use std::cell::{Ref, RefCell, RefMut};
 use std::mem;
 use std::ops::Range;
 use std::rc::Rc;
-use std::sync::{Arc, Mutex};
+use std::sync::Arc;
 use std::time::Duration;
 
-use pandofs_crdt::{DirectoryRecord, Inode, Topology, Union};
+use pandofs_crdt::{Inode, Topology, Union};
 use pandofs_runtime::{HashMap, SharedRuntime, count, probe};
 use pandofs_storage::{KeyRange, ScanLimit, Table};
 use pandofs_store::{JobAborted, JobStep, StoreError, Write, WriteBatch};
 
 use crate::NamespaceOptions;
-use crate::collection::directory_index::DirectoryIndex;
-use crate::rows::{RowKey, decode_stored, ranges};
+use crate::rows::{RowKey, ranges};
 
 /// A path with more deferred rows is not worth searching again for each.
 const MAX_PATH_ROW_COUNT: usize = 64;
@@ -51,65 +49,10 @@ struct UnloadedRows {
     range: KeyRange,
 }
 
-/// What has committed while the topology is detached.
-enum QueuedChange {
-    Writes(WriteBatch),
-    Union(Inode, Option<Arc<Union>>),
-}
-
-/// A detached topology, for any thread. It is empty once the topology has returned to its mirror.
-#[derive(Clone)]
-pub(crate) struct SharedTopology(Arc<Mutex<Option<Topology>>>);
-
-impl SharedTopology {
-    /// `access` must leave the topology unchanged.
-    pub fn access_topology<T>(&self, access: impl FnOnce(&mut Topology) -> T) -> Result<T, JobAborted> {
-        self.0.lock().expect("a panic ends the process").as_mut().map(access).ok_or(JobAborted)
-    }
-}
-
-/// Returns the topology to its mirror when it is dropped, or as soon afterwards as no thread uses it.
-pub(crate) struct DetachedTopology {
-    mirror: Rc<TopologyMirror>,
-    load_count: u64,
-    pub shared: SharedTopology,
-}
-
-impl DetachedTopology {
-    /// Returns the topology to its mirror, which no thread may be using. The result has the record that each transaction has
-    /// committed meanwhile. It is `None` if one has changed more than a record, or if the table was replaced.
-    pub fn attach_topology(self) -> Option<Vec<(Inode, DirectoryRecord)>> {
-        let decode_record = |change: &QueuedChange| {
-            let QueuedChange::Writes(writes) = change else { return None };
-            let [(inode, value)] = Vec::from_iter(writes.iter().filter_map(decode_write))[..] else { return None };
-            Some((inode, decode_stored(value?)))
-        };
-        let is_current = self.mirror.load_count.get() == self.load_count;
-        self.mirror.queued.borrow().as_ref().filter(|_| is_current)?.iter().map(decode_record).collect()
-    }
-}
-
-impl Drop for DetachedTopology {
-    fn drop(&mut self) {
-        let (mirror, load_count, shared) = (self.mirror.clone(), self.load_count, self.shared.0.clone());
-        if let Ok(mut topology) = shared.try_lock() {
-            return mirror.attach_topology(topology.take(), load_count);
-        }
-        let topology = mirror.runtime.run_blocking(move || shared.lock().expect("a panic ends the process").take());
-        self.mirror.runtime.spawn(async move { mirror.attach_topology(topology.await, load_count) });
-    }
-}
-
 pub(crate) struct TopologyMirror {
     topology: RefCell<Topology>,
-    index: RefCell<DirectoryIndex>,
     deferred: RefCell<DeferredRows>,
     unloaded: RefCell<Option<UnloadedRows>>,
-    table: RefCell<Option<Table>>,
-    /// Set while the topology is detached.
-    queued: RefCell<Option<Vec<QueuedChange>>>,
-    /// The calls of [`Self::load_table`].
-    load_count: Cell<u64>,
     runtime: SharedRuntime,
     slice_row_count: usize,
     slice_pause: Duration,
@@ -129,20 +72,9 @@ fn decode_write(write: Write<&[u8]>) -> Option<DirectoryRow<'_>> {
 
 impl TopologyMirror {
     pub fn new(runtime: SharedRuntime, options: &NamespaceOptions) -> Rc<Self> {
-        let (topology, index, deferred, unloaded, table, queued, load_count) = Default::default();
+        let (topology, deferred, unloaded) = Default::default();
         let (slice_row_count, slice_pause) = (options.topology_slice_row_count, options.topology_slice_pause);
-        Rc::new(Self {
-            topology,
-            index,
-            deferred,
-            unloaded,
-            table,
-            queued,
-            load_count,
-            runtime,
-            slice_row_count,
-            slice_pause,
-        })
+        Rc::new(Self { topology, deferred, unloaded, runtime, slice_row_count, slice_pause })
     }
 
     /// Requires [`Self::is_loaded`]. Only a job, after [`Self::catch_up`], can rely on that across a suspension.
@@ -154,11 +86,6 @@ impl TopologyMirror {
     pub fn borrow_mut(&self) -> RefMut<'_, Topology> {
         self.apply_remaining_rows();
         self.topology.borrow_mut()
-    }
-
-    pub fn borrow_index(&self) -> RefMut<'_, DirectoryIndex> {
-        self.apply_remaining_rows();
-        self.index.borrow_mut()
     }
 
     /// A topology in which some directories and their ancestors have their committed records and parents, and are members of
@@ -186,22 +113,9 @@ impl TopologyMirror {
         self.is_loaded().then(|| self.borrow())
     }
 
-    /// Passes the committed record of each of `inodes` to `copy`, or an empty slice. The table must be loaded.
-    pub fn copy_records(&self, inodes: &[Inode], mut copy: impl FnMut(Inode, &[u8])) {
-        let (topology, DeferredRows { ranges, values, .. }) = (self.topology.borrow(), &*self.deferred.borrow());
-        topology.prefetch_records(inodes);
-        for &inode in inodes {
-            let deferred = ranges.get(&inode).map(|range| Some(&values[range.clone()?]));
-            copy(inode, deferred.unwrap_or_else(|| topology.get_encoded_record(inode)).unwrap_or_default());
-        }
-    }
-
     /// Replaces all records, and removes the unions.
     pub fn load_table(self: &Rc<Self>, table: &Table) {
-        self.load_count.update(|count| count + 1);
-        self.queued.take();
-        self.table.replace(Some(table.clone()));
-        let previous = (self.topology.take(), self.index.take(), self.deferred.take());
+        let previous = (self.topology.take(), self.deferred.take());
         if previous.0.get_directory_count() > 0 {
             self.runtime.spawn_blocking(Box::new(move || drop(previous)));
         }
@@ -212,46 +126,14 @@ impl TopologyMirror {
     }
 
     pub fn set_union(&self, member: Inode, union: Option<Arc<Union>>) {
-        if let Some(changes) = &mut *self.queued.borrow_mut() {
-            changes.push(QueuedChange::Union(member, union.clone()));
-        }
         self.topology.borrow_mut().set_union(member, union);
-    }
-
-    /// Must directly follow [`Self::catch_up`]. Each call that needs the whole topology waits until the result is dropped.
-    pub fn detach_topology(self: &Rc<Self>) -> DetachedTopology {
-        let shared = SharedTopology(Arc::new(Mutex::new(Some(mem::take(&mut *self.borrow_mut())))));
-        self.queued.replace(Some(Vec::new()));
-        self.unloaded.replace(Some(UnloadedRows { table: self.get_table(), range: ranges::get_directory_range() }));
-        DetachedTopology { mirror: self.clone(), load_count: self.load_count.get(), shared }
-    }
-
-    fn attach_topology(self: &Rc<Self>, topology: Option<Topology>, load_count: u64) {
-        if load_count != self.load_count.get() {
-            return self.runtime.spawn_blocking(Box::new(move || drop(topology)));
-        }
-        self.topology.replace(topology.expect("a topology is attached once"));
-        drop((self.unloaded.take(), self.deferred.take()));
-        for change in self.queued.take().into_iter().flatten() {
-            match change {
-                QueuedChange::Writes(writes) => self.commit_writes(&writes),
-                QueuedChange::Union(member, union) => self.set_union(member, union),
-            }
-        }
-    }
-
-    fn is_detached(&self) -> bool {
-        self.queued.borrow().is_some()
     }
 
     /// `writes` are those of one transaction, and are in the table.
     pub fn commit_writes(self: &Rc<Self>, writes: &WriteBatch) {
         let rows = writes.iter().filter_map(decode_write);
-        if let Some(changes) = &mut *self.queued.borrow_mut() {
-            changes.extend(rows.clone().next().map(|_| QueuedChange::Writes(writes.clone())));
-        }
         if rows.clone().nth(self.slice_row_count).is_none() {
-            // The index needs each version of a record.
+            // A deferred row must not replace a newer one.
             self.apply_transaction_rows(rows.clone().map(|(inode, _)| inode));
             return self.apply_rows(rows, !self.has_deferred_rows());
         }
@@ -275,7 +157,7 @@ impl TopologyMirror {
     }
 
     pub fn is_loaded(&self) -> bool {
-        self.unloaded.borrow().is_none() && !self.is_detached()
+        self.unloaded.borrow().is_none()
     }
 
     /// Fails with an error that the client retries, if the stored rows are not loaded soon.
@@ -292,10 +174,6 @@ impl TopologyMirror {
 
     /// Applies the deferred rows in the time slices of a job. No further ones are deferred before the job ends.
     pub async fn catch_up(&self, step: &mut JobStep) -> Result<(), JobAborted> {
-        // The thread of an aborted job can still have the topology.
-        while self.is_detached() {
-            step.sleep(LOAD_POLL_INTERVAL).await?;
-        }
         while self.apply_slice() {
             step.yield_if_slice_ended().await?;
         }
@@ -306,7 +184,7 @@ impl TopologyMirror {
         let mirror = self.clone();
         self.runtime.spawn(async move {
             let Self { runtime, slice_pause, .. } = &*mirror;
-            while mirror.has_deferred_rows() && !mirror.is_detached() {
+            while mirror.has_deferred_rows() {
                 if slice_pause.is_zero() { runtime.yield_now() } else { runtime.sleep(*slice_pause) }.await;
                 mirror.apply_slice();
             }
@@ -330,15 +208,11 @@ impl TopologyMirror {
         let stored = table.scan(&range, ScanLimit::with_row_count(row_count));
         let rows = stored.iter().filter_map(|(key, value)| Some((decode_key(key)?, Some(&value[..]))));
         self.apply_rows(rows, false);
-        let Some((last_key, _)) = stored.get(row_count - 1) else {
-            self.index.borrow_mut().finish_loading();
-            return None;
-        };
+        let (last_key, _) = stored.get(row_count - 1)?;
         Some(UnloadedRows { table, range: range.start_after(last_key) })
     }
 
     fn apply_remaining_rows(&self) {
-        assert!(!self.is_detached(), "the topology is read while it is detached");
         probe!("namespace.deferred_rows_applied_at_once" if self.has_deferred_rows());
         while self.has_deferred_rows() {
             count!("merges.topology_slices_without_yield");
@@ -377,21 +251,6 @@ impl TopologyMirror {
     }
 
     fn apply_rows<'a>(&self, rows: impl Iterator<Item = DirectoryRow<'a>>, is_complete: bool) {
-        let (mut topology, mut index) = (self.topology.borrow_mut(), self.index.borrow_mut());
-        if !self.is_detached() {
-            return topology
-                .load_rows(rows, is_complete, |inode, before, after| index.replace_record(inode, before, after));
-        }
-        // The unions are part of the detached topology.
-        let (mut inodes, table) = (Vec::new(), self.get_table());
-        topology.load_rows(rows, is_complete, |inode, _, _| inodes.push(inode));
-        for inode in inodes {
-            let value = table.get(&RowKey::Union(inode).encode_inline());
-            topology.set_union(inode, value.map(|value| Arc::new(decode_stored(&value))));
-        }
-    }
-
-    fn get_table(&self) -> Table {
-        self.table.borrow().clone().expect("this node has a replica of the topology shard")
+        self.topology.borrow_mut().set_rows(rows, is_complete);
     }
 }

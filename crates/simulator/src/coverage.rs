@@ -73,6 +73,7 @@ pub const PROBES: &[(&str, u64)] = &[
     ("namespace.topology_effects_corrected", 200),
     ("namespace.topology_evaluated_again", 5000),
     ("namespace.topology_evaluated_on_thread", 200),
+    ("namespace.topology_worker_busy", 200),
     ("namespace.touches_released", 200),
     ("server.damage_found_by_scrub", 2000),
     ("simulator.fileset_handed_over", 200),

@@ -146,7 +146,16 @@ impl Topology {
         is_complete: bool,
         observe: impl FnMut(Inode, Option<&RecordSummary>, Option<&RecordSummary>),
     ) {
-        Update::new(self, false).load_rows(rows, is_complete, observe);
+        Update::new(self, false).load_rows(rows, is_complete, Some(observe));
+    }
+
+    /// Like [`load_rows`](Self::load_rows), but does not decode the previous records.
+    pub fn set_rows(&mut self, rows: impl IntoIterator<Item = (Inode, Option<impl AsRef<[u8]>>)>, is_complete: bool) {
+        Update::new(self, false).load_rows(
+            rows,
+            is_complete,
+            None::<fn(Inode, Option<&RecordSummary>, Option<&RecordSummary>)>,
+        );
     }
 
     /// Like [`load_records`](Self::load_records), for one record.
@@ -225,6 +234,11 @@ impl Topology {
     pub fn prefetch_ancestors(&self, inodes: &[Inode]) {
         self.prefetch_records(inodes);
         self.nodes.prefetch_ancestors(inodes.iter().copied());
+    }
+
+    /// Like [`Self::prefetch_records`], for the parents and the visible children of `inodes`.
+    pub fn prefetch_children(&self, inodes: &[Inode]) {
+        self.nodes.prefetch_parents(inodes.iter().copied());
     }
 
     pub fn get_state(&self, inode: Inode) -> DirectoryState {

@@ -153,7 +153,7 @@ impl<'a> Update<'a> {
         mut self,
         rows: impl IntoIterator<Item = (Inode, Option<impl AsRef<[u8]>>)>,
         is_complete: bool,
-        mut observe: impl FnMut(Inode, Option<&RecordSummary>, Option<&RecordSummary>),
+        mut observe: Option<impl FnMut(Inode, Option<&RecordSummary>, Option<&RecordSummary>)>,
     ) {
         let mut rows = rows.into_iter().peekable();
         let mut chunk = SmallVec::<[_; 1]>::new();
@@ -166,8 +166,10 @@ impl<'a> Update<'a> {
             let parents = chunk.iter().filter_map(|(_, summary, _)| Some(summary.as_ref()?.placements.last()?.1));
             nodes.prefetch_parents(previous.into_iter().filter_map(|node| node.get_parent()).chain(parents));
             for (inode, after, encoded) in chunk.drain(..) {
-                let before = self.topology.get_encoded_record(inode).map(RecordSummary::decode);
-                observe(inode, before.as_ref(), after.as_ref());
+                let before = self.topology.get_encoded_record(inode);
+                if let Some(observe) = &mut observe {
+                    observe(inode, before.map(RecordSummary::decode).as_ref(), after.as_ref());
+                }
                 let is_new = before.is_none() && after.as_ref().is_some_and(|each| each.placements.len() == 1);
                 let packed = encoded.zip(after).map(|(encoded, after)| PackedRecord::new(encoded.as_ref(), &after));
                 self.store_record(inode, packed.unwrap_or_default());

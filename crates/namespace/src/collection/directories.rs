@@ -6,16 +6,19 @@
 //! A merge does not read these writes. It need not, because collection changes no result of a later merge.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
 
 use pandofs_crdt::{DirectoryRecord, Inode, PREFETCH_COUNT};
 use pandofs_runtime::{HashMap, HashSet, probe};
-use pandofs_store::{JobAborted, JobStep, LockMode, Write};
+use pandofs_store::{JobAborted, JobStep, LockMode, Write, WriteBatch};
 use pandofs_transport::ShardId;
+use smallvec::SmallVec;
 
 use super::DIRECTORY_GRACE_GENERATIONS;
-use crate::application::NodeState;
+use crate::application::{NodeState, get_written_value};
 use crate::locks::{get_directory_lock, get_header_lock};
-use crate::rows::{Counts, RowKey};
+use crate::rows::{Counts, RowKey, decode_stored};
+use crate::topology_worker::{CommitLog, JobTopology};
 use crate::writes::{write_counts, write_directory};
 
 /// One job purges and prunes this many more records than have become garbage since the previous one. So collection keeps up
@@ -26,91 +29,106 @@ const MAX_BATCH_SIZE: usize = 1 << 15;
 const PROBE_COUNT: usize = 32;
 
 pub(crate) fn has_due_work(state: &NodeState) -> bool {
-    if state.topology.has_deferred_rows() {
-        return false;
-    }
-    let horizon = state.get_stable_timestamps(ShardId::TOPOLOGY).horizon;
-    let prunable = state.topology.borrow_index().list_prunable(horizon, PROBE_COUNT);
-    !list_purgeable(state, 1).is_empty()
-        || prunable.into_iter().any(|inode| prune_record(state, inode, horizon).is_some())
-}
-
-fn get_purgeable_timestamp(state: &NodeState) -> u64 {
-    state.get_stable_timestamps(ShardId::TOPOLOGY).get_unchanged_before(DIRECTORY_GRACE_GENERATIONS)
-}
-
-/// The parents that can be purged together with `inode`. `dropped_counts` has the references that the job has removed.
-fn list_released_parents(state: &NodeState, inode: Inode, dropped_counts: &mut HashMap<Inode, u32>) -> Vec<Inode> {
-    let placements = state.topology.borrow().get_record(inode).unwrap_or_default().placements;
-    let is_released = |&parent: &Inode| {
-        let count = dropped_counts.entry(parent).or_default();
-        *count += 1;
-        state.topology.borrow_index().becomes_purgeable(parent, *count, get_purgeable_timestamp(state))
-            && !state.leases.borrow().has_lease(parent)
+    let (horizon, through) = (state.get_stable_timestamps(ShardId::TOPOLOGY).horizon, find_purgeable_timestamp(state));
+    let has_due_work = |copy: &mut JobTopology| {
+        let is_unleased = |inode| !state.leases.borrow().has_lease(inode);
+        through.is_some_and(|through| copy.index.list_purgeable(through).any(is_unleased))
+            || copy
+                .index
+                .list_prunable(horizon, PROBE_COUNT)
+                .into_iter()
+                .any(|inode| prune_record(copy, inode, horizon).is_some())
     };
-    placements.iter().map(|placement| placement.location.parent).filter(is_released).collect()
+    !state.topology.has_deferred_rows() && state.topology_worker.try_access_copy(has_due_work) == Some(true)
 }
 
-fn list_purgeable(state: &NodeState, limit: usize) -> Vec<Inode> {
-    let through = get_purgeable_timestamp(state);
-    let leases = state.leases.borrow();
-    if !state.store.upgrade().is_some_and(|store| leases.has_all_parent_leases(&store)) {
-        return Vec::new();
+/// `None` while this leader does not know all leases.
+fn find_purgeable_timestamp(state: &NodeState) -> Option<u64> {
+    let has_all_leases = state.store.upgrade().is_some_and(|store| state.leases.borrow().has_all_parent_leases(&store));
+    has_all_leases
+        .then(|| state.get_stable_timestamps(ShardId::TOPOLOGY).get_unchanged_before(DIRECTORY_GRACE_GENERATIONS))
+}
+
+/// A directory that can be purged once the earlier candidates that refer to it are, and the parents of its placements.
+type Candidate = (Inode, SmallVec<[Inode; 2]>);
+
+fn list_candidates(copy: &JobTopology, through: u64, limit: usize) -> Vec<Candidate> {
+    let mut pending = VecDeque::from_iter(copy.index.list_purgeable(through).take(limit));
+    let (mut candidates, mut dropped_counts) = (Vec::new(), HashMap::<Inode, u32>::default());
+    while let Some(inode) = pending.pop_front().filter(|_| candidates.len() < limit) {
+        let placements = copy.topology.get_record(inode).unwrap_or_default().placements;
+        let parents = SmallVec::from_iter(placements.iter().map(|placement| placement.location.parent));
+        pending.extend(parents.iter().filter(|&&parent| {
+            let count = dropped_counts.entry(parent).or_default();
+            *count += 1;
+            copy.index.becomes_purgeable(parent, *count, through)
+        }));
+        candidates.push((inode, parents));
     }
-    state
-        .topology
-        .borrow_index()
-        .list_purgeable(through)
-        .filter(|&inode| !leases.has_lease(inode))
-        .take(limit)
-        .collect()
+    candidates
 }
 
 /// The record of `inode` without the placements that can never be effective. If it has none, its pruning is deferred.
-fn prune_record(state: &NodeState, inode: Inode, horizon: u64) -> Option<DirectoryRecord> {
-    let topology = state.topology.borrow();
-    let mut record = topology.get_record(inode)?;
+fn prune_record(copy: &mut JobTopology, inode: Inode, horizon: u64) -> Option<DirectoryRecord> {
+    let mut record = copy.topology.get_record(inode)?;
     let placement_count = record.placements.len();
-    topology.prune_placements(inode, &mut record, horizon);
+    copy.topology.prune_placements(inode, &mut record, horizon);
     if record.placements.len() == placement_count {
-        state.topology.borrow_index().defer_pruning(inode, horizon);
+        copy.index.defer_pruning(inode, horizon);
         return None;
     }
     Some(record)
 }
 
-/// The collection of one job, on the topology shard.
+/// The collection of one job, on the topology shard. A computation chooses the records, and the event loop locks those that no
+/// local call has changed meanwhile.
 #[derive(Default)]
 pub(crate) struct Collection {
     batch_size: usize,
-    /// Those whose records the job writes otherwise.
+    /// The directories of the job's cut, sorted.
+    changed: Arc<[Inode]>,
+    /// The others that the job must not write.
     excluded: HashSet<Inode>,
 }
 
 impl Collection {
-    /// `changed` are the directories of the job's cut.
-    pub async fn start(state: &NodeState, step: &mut JobStep, changed: &[Inode]) -> Result<Self, JobAborted> {
-        state.topology.catch_up(step).await?;
-        let batch_size = MIN_BATCH_SIZE + state.topology.borrow_index().take_new_garbage_count();
-        Ok(Self { batch_size: batch_size.min(MAX_BATCH_SIZE), excluded: changed.iter().copied().collect() })
+    pub fn new(changed: Arc<[Inode]>) -> Self {
+        Self { changed, ..Self::default() }
     }
 
     /// Returns the arguments of [`delete_partitions`] for each data shard.
-    pub fn purge_records(
+    pub async fn purge_records(
         &mut self,
         state: &NodeState,
         step: &mut JobStep,
     ) -> Result<BTreeMap<ShardId, Vec<Inode>>, JobAborted> {
-        let (mut partitions, mut counts) = (BTreeMap::<_, Vec<_>>::new(), Counts::default());
-        let (mut pending, mut dropped_counts) =
-            (VecDeque::from(list_purgeable(state, self.batch_size)), HashMap::default());
-        for _ in 0..self.batch_size {
-            let Some(inode) = pending.pop_front() else { break };
-            if !self.try_claim_record(step, inode)? {
+        let garbage_count = state.topology_worker.try_access_copy(|copy| copy.index.get_new_garbage_count());
+        if garbage_count.is_some_and(|count| count > MIN_BATCH_SIZE) {
+            step.offload_computations()?;
+        }
+        let (through, leased_count) = (find_purgeable_timestamp(state), state.leased_tombstone_count.get());
+        let choose_candidates = move |copy: &mut JobTopology| {
+            let batch_size = MAX_BATCH_SIZE.min(MIN_BATCH_SIZE + copy.index.take_new_garbage_count());
+            (batch_size, through.map(|through| list_candidates(copy, through, batch_size + leased_count)))
+        };
+        let commits = state.topology_worker.record_commits();
+        let candidates;
+        (self.batch_size, candidates) = state.topology_worker.run_computation(step, choose_candidates).await?;
+        let (mut partitions, mut counts, mut leased_count) = (BTreeMap::<_, Vec<_>>::new(), Counts::default(), 0);
+        // The candidates to which a remaining record refers.
+        let mut referenced = HashSet::default();
+        for (inode, parents) in candidates.into_iter().flatten() {
+            step.yield_if_due().await?;
+            self.exclude_changed_records(&commits, |record| {
+                referenced.extend(record.placements.iter().map(|placement| placement.location.parent));
+            });
+            let is_leased = state.leases.borrow().has_lease(inode);
+            leased_count += usize::from(is_leased);
+            if is_leased || referenced.contains(&inode) || !self.try_claim_record(step, inode)? {
+                referenced.extend(parents);
                 continue;
             }
             probe!("namespace.directory_purged");
-            pending.extend(list_released_parents(state, inode, &mut dropped_counts));
             step.write(Write::Delete { key: RowKey::Directory(inode).encode_inline() });
             counts.tombstone_count -= 1;
             let home = state.shards.get_home_shard(inode).0;
@@ -121,6 +139,7 @@ impl Collection {
             }
             shards.for_each(|shard| partitions.entry(ShardId(shard)).or_default().push(inode));
         }
+        state.leased_tombstone_count.set(leased_count);
         write_counts(counts, &mut |write| step.write(write));
         Ok(partitions)
     }
@@ -129,25 +148,49 @@ impl Collection {
     pub async fn prune_records(mut self, state: &NodeState, step: &mut JobStep) -> Result<(), JobAborted> {
         let horizon = state.get_stable_timestamps(ShardId::TOPOLOGY).horizon;
         let limit = if step.has_backlog { MIN_BATCH_SIZE } else { self.batch_size };
-        let prunable = state.topology.borrow_index().list_prunable(horizon, limit);
-        for inodes in prunable.chunks(PREFETCH_COUNT) {
-            step.yield_if_slice_ended().await?;
-            state.topology.borrow().prefetch_ancestors(inodes);
-            for &inode in inodes {
-                if let Some(record) = prune_record(state, inode, horizon)
-                    && self.try_claim_record(step, inode)?
-                {
-                    probe!("namespace.placements_pruned");
-                    let record = DirectoryRecord { changed_at: step.generate_timestamp(), ..record };
-                    write_directory(inode, &record, &mut |write| step.write(write));
+        let (commits, changed_at) = (state.topology_worker.record_commits(), step.generate_timestamp());
+        let encode_records = move |copy: &mut JobTopology| {
+            let (mut pruned, mut writes) = (Vec::new(), WriteBatch::default());
+            for inodes in copy.index.list_prunable(horizon, limit).chunks(PREFETCH_COUNT) {
+                copy.topology.prefetch_ancestors(inodes);
+                for &inode in inodes {
+                    if let Some(record) = prune_record(copy, inode, horizon) {
+                        pruned.push(inode);
+                        write_directory(inode, &DirectoryRecord { changed_at, ..record }, &mut |write| {
+                            writes.push(write)
+                        });
+                    }
                 }
             }
+            (pruned, writes)
+        };
+        let (pruned, writes) = state.topology_worker.run_computation(step, encode_records).await?;
+        for (inode, write) in pruned.into_iter().zip(writes.iter()) {
+            step.yield_if_due().await?;
+            self.exclude_changed_records(&commits, |_| {});
+            if self.try_claim_record(step, inode)? {
+                probe!("namespace.placements_pruned");
+                step.write(write);
+            }
         }
-        Ok(())
+        // The mirror applies the rows of the previous job at once, if any remain when this one commits.
+        state.topology.catch_up(step).await
+    }
+
+    /// Passes each record that local calls have written since the last call to `observe`.
+    fn exclude_changed_records(&mut self, commits: &CommitLog, mut observe: impl FnMut(DirectoryRecord)) {
+        for write in commits.take_transactions().iter().flat_map(WriteBatch::iter) {
+            if let Some(RowKey::Directory(inode)) = RowKey::decode(write.get_key()) {
+                self.excluded.insert(inode);
+                get_written_value(&write).map(decode_stored).into_iter().for_each(&mut observe);
+            }
+        }
     }
 
     fn try_claim_record(&mut self, step: &mut JobStep, inode: Inode) -> Result<bool, JobAborted> {
-        Ok(self.excluded.insert(inode) && step.try_lock(get_directory_lock(inode), LockMode::Exclusive)?)
+        Ok(self.changed.binary_search(&inode).is_err()
+            && self.excluded.insert(inode)
+            && step.try_lock(get_directory_lock(inode), LockMode::Exclusive)?)
     }
 }
 

@@ -99,6 +99,10 @@ impl DirectoryIndex {
         mem::take(&mut self.new_garbage_count)
     }
 
+    pub fn get_new_garbage_count(&self) -> usize {
+        self.new_garbage_count
+    }
+
     /// The directories without a token or a file that have a placement in `parent`.
     pub fn list_deleted_children(&self, parent: Inode) -> impl Iterator<Item = Inode> {
         self.deleted_children.range((parent, Inode(0))..=(parent, Inode(u64::MAX))).map(|&(_, inode)| inode)

@@ -1,24 +1,55 @@
 //! The evaluation of a merge's directory records on the topology leader, under the locks that keep its result valid.
 
+use std::mem;
+
 use pandofs_crdt::{DirectoryRecord, Inode, Location, MergeBatch, RecordUpdate, Topology, TopologyChanges};
-use pandofs_runtime::{count, probe};
-use pandofs_store::{JobAborted, JobStep, LockId, LockMode};
+use pandofs_runtime::{HashSet, count, probe};
+use pandofs_store::{JobAborted, JobStep, LockId, LockMode, LockSet, Write, WriteBatch};
 
 use crate::application::NodeState;
 use crate::locks::{get_creation_lock, get_directory_lock, get_token_lock};
 use crate::pending_moves::{is_move_opposed, request_opposed_moves, set_pending_parent};
+use crate::rows::{RowKey, decode_stored};
 
 /// The unit of [`crate::NamespaceOptions::max_inline_regrouping_count`].
 const RECORDS_PER_VISIT_LIMIT: usize = 1024;
+
+/// What excludes the local calls that could change the effects of some records.
+#[derive(Default)]
+struct Exclusions {
+    locks: LockSet,
+    /// Each directory that gets another parent, and that parent.
+    moves: Vec<(Inode, Inode)>,
+}
+
+impl Exclusions {
+    /// Returns once the job holds the locks, and no local move opposes its pending parents.
+    async fn acquire(self, state: &NodeState, step: &mut JobStep) -> Result<(), JobAborted> {
+        step.lock_set(self.locks).await?;
+        if self.moves.is_empty() {
+            return Ok(());
+        }
+        for (inode, parent) in self.moves {
+            step.yield_if_due().await?;
+            set_pending_parent(step, inode, parent);
+        }
+        if !step.list_pending_values().is_empty() {
+            state.topology.catch_up(step).await?;
+            request_opposed_moves(&state.topology.borrow(), step)?;
+        }
+        step.wait_for_locks().await.map(drop)
+    }
+}
 
 /// Creating it is a computation.
 pub(super) struct Evaluation {
     batch: MergeBatch,
     record_count: usize,
-    /// Those that independent records need, besides their own.
-    locks: Vec<(LockId, LockMode)>,
-    /// Each directory that gets another parent, and that parent.
-    moves: Vec<(Inode, Inode)>,
+    /// Those that the job has yet to acquire.
+    exclusions: Exclusions,
+    /// What the evaluations of the dependent records have asked for.
+    dependent_locks: HashSet<(LockId, bool)>,
+    dependent_moves: Vec<(Inode, Inode)>,
 }
 
 impl Evaluation {
@@ -32,82 +63,82 @@ impl Evaluation {
             locks.extend(update.list_parents().map(|parent| (get_token_lock(parent), LockMode::Shared)));
             moves.extend(update.get_new_parent().map(|parent| (update.inode, parent)));
         }
-        Self { record_count: updates.len(), batch: MergeBatch::new(updates), locks, moves }
+        let (record_count, exclusions) = (updates.len(), Exclusions { locks: LockSet::from_iter(locks), moves });
+        let (dependent_locks, dependent_moves) = Default::default();
+        Self { batch: MergeBatch::new(updates), record_count, exclusions, dependent_locks, dependent_moves }
     }
 
-    /// Returns once no local call can invalidate the effects of the batch.
-    pub async fn run(self, state: &NodeState, step: &mut JobStep) -> Result<MergeBatch, JobAborted> {
-        let Self { mut batch, record_count, locks, moves } = self;
-        state.topology.catch_up(step).await?;
-        for (inode, parent) in moves {
-            step.yield_if_due().await?;
-            set_pending_parent(step, inode, parent);
-        }
-        request_opposed_moves(&state.topology.borrow(), step)?;
-        step.lock_all(locks).await?;
-        while batch.check_next_records(&state.topology.borrow()) {
-            step.yield_if_slice_ended().await?;
-        }
-        let visit_limit = state.get_max_inline_regrouping_count() * (1 + record_count / RECORDS_PER_VISIT_LIMIT);
+    /// Returns once no local call can invalidate the effects of the batch. The locks of the dependent records are known only after
+    /// their evaluation. If a local call has needed one of them meanwhile, the evaluation is repeated, now under those locks.
+    pub async fn run(mut self, state: &NodeState, step: &mut JobStep) -> Result<MergeBatch, JobAborted> {
+        mem::take(&mut self.exclusions).acquire(state, step).await?;
+        let mut visit_limit =
+            state.get_max_inline_regrouping_count() * (1 + self.record_count / RECORDS_PER_VISIT_LIMIT);
         loop {
-            if !try_evaluate_inline(&mut batch, &mut state.topology.borrow_mut(), step, visit_limit)? {
-                return evaluate_on_thread(batch, state, step).await;
+            let commits = state.topology_worker.record_commits();
+            let evaluation = state.topology_worker.run_computation(step, move |copy| {
+                let written_count = self.evaluate_records(&mut copy.topology, visit_limit);
+                (self, written_count)
+            });
+            let written_count;
+            (self, written_count) = evaluation.await?;
+            let Some(written_count) = written_count else {
+                probe!("namespace.topology_evaluated_on_thread");
+                step.offload_computations()?;
+                visit_limit = usize::MAX;
+                continue;
+            };
+            count!("merges.topology_dependent_records", written_count);
+            if self.exclusions.locks.get_count() == 0 && self.exclusions.moves.is_empty() {
+                return Ok(self.batch);
             }
-            // The holder of a contended lock can change the result.
-            if !step.wait_for_locks().await? {
-                return Ok(batch);
+            mem::take(&mut self.exclusions).acquire(state, step).await?;
+            if are_unrelated(state, step, commits.take_transactions()).await? {
+                return Ok(self.batch);
             }
             probe!("namespace.topology_evaluated_again");
         }
     }
-}
 
-/// Evaluates the dependent records and requests their locks, unless that reaches more than `visit_limit` directories.
-fn try_evaluate_inline(
-    batch: &mut MergeBatch,
-    topology: &mut Topology,
-    step: &mut JobStep,
-    visit_limit: usize,
-) -> Result<bool, JobAborted> {
-    let Some(changes) = batch.try_evaluate_dependent_records(topology, visit_limit) else { return Ok(false) };
-    count!("merges.topology_dependent_records", changes.written.len());
-    list_locks(topology, changes).into_iter().try_for_each(|(lock, mode)| step.request_lock(lock, mode))?;
-    if !step.has_requested_locks() {
-        announce_moves(topology, step, list_moves(changes))?;
+    /// Sets the exclusions that the dependent records need and the job lacks. Returns the number of directories that those records
+    /// change, or `None` if they reach more than `visit_limit`.
+    fn evaluate_records(&mut self, topology: &mut Topology, visit_limit: usize) -> Option<usize> {
+        while self.batch.check_next_records(topology) {}
+        let changes = self.batch.try_evaluate_dependent_records(topology, visit_limit)?;
+        let is_new =
+            |&(lock, mode): &(LockId, LockMode)| self.dependent_locks.insert((lock, mode == LockMode::Exclusive));
+        self.exclusions.locks = list_locks(topology, changes).into_iter().filter(is_new).collect();
+        let moves = Vec::from_iter(changes.placements.iter().map(|change| (change.inode, change.location.parent)));
+        if moves != self.dependent_moves {
+            self.exclusions.moves.clone_from(&moves);
+            self.dependent_moves = moves;
+        }
+        Some(changes.written.len())
     }
-    Ok(true)
 }
 
-/// Evaluates the dependent records and takes their locks, while the event loop serves local calls. If one of those has needed
-/// such a lock meanwhile, the evaluation is repeated, now under the locks.
-async fn evaluate_on_thread(
-    mut batch: MergeBatch,
+/// Whether the local `transactions` could also have run under the job's present locks and pending parents.
+async fn are_unrelated(
     state: &NodeState,
     step: &mut JobStep,
-) -> Result<MergeBatch, JobAborted> {
-    probe!("namespace.topology_evaluated_on_thread");
-    step.offload_computations()?;
-    loop {
-        state.topology.catch_up(step).await?;
-        let detached = state.topology.detach_topology();
-        let shared = detached.shared.clone();
-        let evaluate = move |topology: &mut Topology| {
-            let changes = batch.evaluate_dependent_records(topology);
-            (list_locks(topology, changes), list_moves(changes), batch)
-        };
-        let (locks, moves);
-        (locks, moves, batch) = step.run_computation(move || shared.access_topology(evaluate)).await??;
-        step.lock_all(locks).await?;
-        let Some(committed) = detached.attach_topology() else { continue };
-        let is_valid = {
-            let topology = state.topology.borrow();
-            announce_moves(&topology, step, moves)?;
-            committed.iter().all(|(inode, record)| is_unrelated(&topology, step, *inode, record))
-        };
-        if !step.wait_for_locks().await? && is_valid {
-            return Ok(batch);
+    transactions: Vec<WriteBatch>,
+) -> Result<bool, JobAborted> {
+    for writes in transactions {
+        let mut rows = writes.iter().map(|write| (RowKey::decode(write.get_key()), write));
+        let mut rows = rows.by_ref().filter(|(key, _)| !matches!(key, Some(RowKey::PathChange { .. })));
+        match (rows.next(), rows.next()) {
+            (None, _) => {}
+            (Some((Some(RowKey::Directory(inode)), Write::Put { value, .. })), None) => {
+                step.yield_if_due().await?;
+                state.topology.catch_up(step).await?;
+                if !is_unrelated(&state.topology.borrow(), step, inode, &decode_stored(value)) {
+                    return Ok(false);
+                }
+            }
+            _ => return Ok(false),
         }
     }
+    Ok(true)
 }
 
 /// Whether the local call that has written `record` could also have run under the job's present locks and pending parents.
@@ -119,16 +150,6 @@ fn is_unrelated(topology: &Topology, step: &JobStep, inode: Inode, record: &Dire
     !(exclusive.any(|lock| step.holds_lock(lock, LockMode::Shared))
         || locations.any(|location| step.holds_lock(get_token_lock(location.parent), LockMode::Exclusive))
         || is_move_opposed(topology, step, get_directory_lock(inode), *parent))
-}
-
-fn list_moves(changes: &TopologyChanges) -> Vec<(Inode, Inode)> {
-    changes.placements.iter().map(|change| (change.inode, change.location.parent)).collect()
-}
-
-/// States the new parents of `moves`, and requests the locks of the local moves that oppose them.
-fn announce_moves(topology: &Topology, step: &mut JobStep, moves: Vec<(Inode, Inode)>) -> Result<(), JobAborted> {
-    moves.iter().for_each(|&(inode, parent)| set_pending_parent(step, inode, parent));
-    if moves.is_empty() { Ok(()) } else { request_opposed_moves(topology, step) }
 }
 
 /// The locks that keep `changes` valid.

@@ -120,10 +120,9 @@ impl JobWorker for MergeWorker {
             mem::take(&mut self.policy_changes).apply_changes(step).await?;
             match (self.shard, step.index) {
                 (ShardId::TOPOLOGY, ROUTING_STEP) => {
-                    let inodes = self.cut.inodes.clone();
+                    self.collection = Collection::new(self.cut.list_directories());
                     self.draft = topology::apply_operations(state, step, mem::take(&mut self.cut)).await?;
-                    self.collection = Collection::start(state, step, &inodes).await?;
-                    topology::purge_directories(state, step, &mut self.collection)?;
+                    topology::purge_directories(state, step, &mut self.collection).await?;
                 }
                 (ShardId::TOPOLOGY, REPORTING_STEP) => {
                     self.exposure = exposure::ExposureCheck::start(state, step, &mut self.draft).await?;

@@ -1,10 +1,11 @@
 //! The steps of a merge on the topology shard.
 //!
-//! The event loop only takes locks, copies the committed records and [checks](Evaluation) the new ones. Computations on other
-//! threads do the rest. The topology itself changes once, when the rows commit.
+//! The event loop only publishes locks. Computations on the [copy for jobs](crate::topology_worker) do the rest, on other threads unless the
+//! cut is small. The topology itself changes once, when the rows commit.
 
 use std::collections::BTreeSet;
 use std::mem;
+use std::sync::Arc;
 
 use pandofs_crdt::{
     Change, ClaimChange, DirectoryChange, DirectoryRecord, DirectoryState, Inode, MergeEffects, Operation,
@@ -12,7 +13,7 @@ use pandofs_crdt::{
 };
 use pandofs_runtime::codec::encode;
 use pandofs_runtime::{HashMap, HashSet, probe};
-use pandofs_store::{JobAborted, JobStep, LockMode, RemoteOperations, WriteBatch};
+use pandofs_store::{JobAborted, JobStep, LockMode, LockSet, RemoteOperations, WriteBatch};
 use pandofs_transport::ShardId;
 
 use super::evaluation::Evaluation;
@@ -20,10 +21,11 @@ use super::exposure::OperationContexts;
 use super::message::{DecodedCut, Message, Outbox, decode_messages};
 use super::move_log::append_moves;
 use super::undone_moves::list_reports;
-use crate::application::NodeState;
+use crate::application::{MAX_UNPRUNED_PLACEMENTS, NodeState};
 use crate::collection::directories::Collection;
 use crate::locks::get_directory_lock;
-use crate::rows::{Counts, HeaderDelta, decode_stored};
+use crate::rows::{Counts, HeaderDelta};
+use crate::topology_worker::JobTopology;
 use crate::writes::{write_counts, write_directory, write_union};
 
 fn list_changes(operations: &[Operation]) -> impl Iterator<Item = (&Operation, &DirectoryChange)> {
@@ -33,12 +35,12 @@ fn list_changes(operations: &[Operation]) -> impl Iterator<Item = (&Operation, &
     })
 }
 
-pub(super) fn purge_directories(
+pub(super) async fn purge_directories(
     state: &NodeState,
     step: &mut JobStep,
     collection: &mut Collection,
 ) -> Result<(), JobAborted> {
-    for (shard, purged) in collection.purge_records(state, step)? {
+    for (shard, purged) in collection.purge_records(state, step).await? {
         step.send(shard, encode(&Message { purged, ..Message::default() }));
     }
     Ok(())
@@ -53,7 +55,9 @@ pub(super) fn schedule_next_step(step: &mut JobStep) {
 pub(super) struct Plan {
     /// Its operations are sorted by inode, and for each in causal order.
     cut: DecodedCut,
-    pub inodes: Vec<Inode>,
+    /// Sorted.
+    inodes: Arc<[Inode]>,
+    locks: LockSet,
 }
 
 impl Plan {
@@ -62,7 +66,11 @@ impl Plan {
         cut.operations.sort_by_cached_key(|operation| operation.inode);
         let mut inodes = Vec::from_iter(list_changes(&cut.operations).map(|(operation, _)| operation.inode));
         inodes.dedup();
-        Ok(Self { cut, inodes })
+        Ok(Self { locks: create_directory_locks(&inodes), cut, inodes: inodes.into() })
+    }
+
+    pub fn list_directories(&self) -> Arc<[Inode]> {
+        self.inodes.clone()
     }
 }
 
@@ -131,52 +139,34 @@ impl Draft {
     }
 }
 
-/// The committed records of some directories, in one buffer.
-#[derive(Default)]
-struct EncodedRecords {
-    bytes: Vec<u8>,
-    /// 0 for a directory without a record.
-    lengths: Vec<(Inode, usize)>,
+fn create_directory_locks(inodes: &[Inode]) -> LockSet {
+    inodes.iter().map(|&inode| (get_directory_lock(inode), LockMode::Exclusive)).collect()
 }
 
-impl EncodedRecords {
-    /// Locks and copies the records of `inodes`.
-    async fn load(state: &NodeState, step: &mut JobStep, inodes: &[Inode]) -> Result<Self, JobAborted> {
-        if !state.topology.is_loaded() {
-            state.topology.catch_up(step).await?;
-        }
-        step.lock_all(inodes.iter().map(|&inode| (get_directory_lock(inode), LockMode::Exclusive))).await?;
-        let mut records = Self::default();
-        for inodes in inodes.chunks(PREFETCH_COUNT) {
-            step.yield_if_slice_ended().await?;
-            state.topology.copy_records(inodes, |inode, record| {
-                records.bytes.extend_from_slice(record);
-                records.lengths.push((inode, record.len()));
-            });
-        }
-        Ok(records)
+/// The job must hold the directory locks of `inodes`.
+fn read_records(topology: &Topology, inodes: &[Inode]) -> Vec<RecordUpdate> {
+    let mut updates = Vec::with_capacity(inodes.len());
+    for inodes in inodes.chunks(PREFETCH_COUNT) {
+        topology.prefetch_records(inodes);
+        updates.extend(
+            inodes.iter().map(|&inode| RecordUpdate::new(inode, topology.get_record(inode).unwrap_or_default())),
+        );
     }
-
-    fn decode_records(&self) -> impl Iterator<Item = RecordUpdate> {
-        let mut rest = &self.bytes[..];
-        self.lengths.iter().map(move |&(inode, length)| {
-            let record = rest.split_off(..length).filter(|bytes| !bytes.is_empty()).map(decode_stored);
-            RecordUpdate::new(inode, record.unwrap_or_default())
-        })
-    }
+    updates
 }
 
 /// Sends the effects that the cut has unless a report changes them, which needs a race with the removal of a directory.
 pub(super) async fn apply_operations(state: &NodeState, step: &mut JobStep, plan: Plan) -> Result<Draft, JobAborted> {
-    let Plan { cut: DecodedCut { operations, headers, contexts }, inodes } = plan;
+    let Plan { cut: DecodedCut { operations, headers, contexts }, inodes, locks } = plan;
     let mut outbox = Outbox::with_headers(state, ShardId::TOPOLOGY, headers);
-    let records = EncodedRecords::load(state, step, &inodes).await?;
-    let apply = move || {
+    step.lock_set(locks).await?;
+    let apply = move |copy: &mut JobTopology| {
         let mut races = Races { reports: list_reports(&operations, &contexts), ..Races::default() };
-        let updates = apply_changes(&records, &operations, &contexts, &mut races, &mut outbox);
+        let updates =
+            apply_changes(read_records(&copy.topology, &inodes), &operations, &contexts, &mut races, &mut outbox);
         (Evaluation::new(updates), races, outbox)
     };
-    let (evaluation, races, mut outbox) = step.run_computation(apply).await?;
+    let (evaluation, races, mut outbox) = state.topology_worker.run_computation(step, apply).await?;
     let batch = evaluation.run(state, step).await?;
     let route = move || {
         let (updates, effects) = batch.collect_effects();
@@ -189,16 +179,15 @@ pub(super) async fn apply_operations(state: &NodeState, step: &mut JobStep, plan
     Ok(draft)
 }
 
-/// `operations` are in the order of `records`.
+/// `operations` are in the order of `updates`.
 fn apply_changes(
-    records: &EncodedRecords,
+    mut updates: Vec<RecordUpdate>,
     operations: &[Operation],
     contexts: &OperationContexts,
     races: &mut Races,
     outbox: &mut Outbox,
 ) -> Vec<RecordUpdate> {
     let mut changes = list_changes(operations).peekable();
-    let mut updates = Vec::from_iter(records.decode_records());
     for update in &mut updates {
         while let Some((operation, change)) = changes.next_if(|(operation, _)| operation.inode == update.inode) {
             let (inode, timestamp) = (update.inode, operation.stamp.timestamp);
@@ -266,18 +255,19 @@ pub(super) async fn write_records(
     mut draft: Draft,
 ) -> Result<Draft, JobAborted> {
     let timestamp = step.generate_timestamp();
-    for RecordUpdate { inode, record, .. } in &mut draft.updates {
-        step.yield_if_due().await?;
-        state.prepare_directory(*inode, record, timestamp);
-    }
-    let encode_records = move || {
+    let horizon = state.get_stable_timestamps(ShardId::TOPOLOGY).horizon;
+    let encode_records = move |copy: &mut JobTopology| {
         let mut writes = WriteBatch::default();
-        for update in &draft.updates {
-            write_directory(update.inode, &update.record, &mut |write| writes.push(write));
+        for RecordUpdate { inode, record, .. } in &mut draft.updates {
+            record.changed_at = timestamp;
+            if record.placements.len() > MAX_UNPRUNED_PLACEMENTS {
+                copy.topology.prune_placements(*inode, record, horizon);
+            }
+            write_directory(*inode, record, &mut |write| writes.push(write));
         }
         (draft, writes)
     };
-    let (draft, writes) = step.run_computation(encode_records).await?;
+    let (draft, writes) = state.topology_worker.run_computation(step, encode_records).await?;
     step.write_all(writes);
     Ok(draft)
 }
@@ -291,7 +281,10 @@ async fn apply_reports(state: &NodeState, step: &mut JobStep, draft: &mut Draft)
     let mut rewritten = BTreeSet::from_iter(reported.filter(|&inode| draft.find_index(inode).is_none()));
     if !rewritten.is_empty() {
         let absent = Vec::from_iter(rewritten.iter().copied());
-        draft.updates.extend(EncodedRecords::load(state, step, &absent).await?.decode_records());
+        step.lock_set(create_directory_locks(&absent)).await?;
+        draft.updates.extend(
+            state.topology_worker.run_computation(step, move |copy| read_records(&copy.topology, &absent)).await?,
+        );
         draft.updates.sort_by_key(|update| update.inode);
     }
     let mut has_changed = false;

@@ -15,12 +15,12 @@ use pandofs_runtime::{HashMap, probe};
 use pandofs_store::{JobAborted, JobCommit, JobStep};
 use smallvec::smallvec;
 
-use super::departures::load_indexes;
 use super::exposure::OperationContexts;
 use super::topology::Draft;
 use crate::application::NodeState;
 use crate::path_changes::write_path_change;
 use crate::stream::{Annotations, encode_operation};
+use crate::topology_worker::JobTopology;
 
 /// The reports among `operations`, each with its parent.
 pub(super) fn list_reports(operations: &[Operation], contexts: &OperationContexts) -> Vec<(PathChange, Inode)> {
@@ -42,7 +42,17 @@ pub(super) async fn check_undone_moves(
     if reports.is_empty() && draft.get_effects().parents.is_empty() {
         return Ok(());
     }
-    load_indexes(state, step).await?;
+    let mut stored_departures = Vec::new();
+    if !reports.is_empty() {
+        let keys = Vec::from_iter(reports.iter().map(|(report, parent)| (*parent, report.directory)));
+        let list_departures = move |copy: &mut JobTopology| {
+            let list_timestamps =
+                |(parent, directory)| Vec::from_iter(copy.path_changes.list_departure_timestamps(parent, directory));
+            Vec::from_iter(keys.into_iter().map(list_timestamps))
+        };
+        stored_departures = state.topology_worker.run_computation(step, list_departures).await?;
+    }
+    state.topology.catch_up(step).await?;
     let mut departures: HashMap<(Inode, Inode), Vec<Timestamp>> = HashMap::default();
     for change in &draft.races.path_changes {
         step.yield_if_due().await?;
@@ -66,13 +76,15 @@ pub(super) async fn check_undone_moves(
         let source = shown.filter(|&parent| !departures.contains_key(&(parent, inode)));
         restorations.extend(source.map(|source| create_restoration(inode, source, target, stamp.timestamp)));
     }
-    for &(ref report @ PathChange { directory, timestamp, .. }, source) in &reports {
+    for (&(ref report @ PathChange { directory, timestamp, .. }, source), stored) in
+        reports.iter().zip(stored_departures)
+    {
         step.yield_if_due().await?;
-        let (topology, index) = (state.topology.borrow(), state.path_changes.borrow());
+        let topology = state.topology.borrow();
         let merged = departures.get(&(source, directory)).into_iter().flatten().copied();
         // The row of an earlier restoration has the timestamp of no placement.
         let has_departed = merged
-            .chain(index.list_departure_timestamps(source, directory))
+            .chain(stored)
             .any(|departure| !has_observed(report, departure) && draft.has_placement(&topology, directory, departure));
         let target = draft.get_merged_parent(&topology, directory).filter(|&parent| parent != source && !has_departed);
         probe!("namespace.reported_move_restored" if target.is_some());

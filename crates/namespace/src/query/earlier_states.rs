@@ -45,7 +45,7 @@ impl NamespaceService {
         }
         // This waits for the transactions that have been acknowledged, but are not yet applied here.
         self.store.reads.read_as_of(shard, self.store.router.clock.generate_timestamp(), |_| ()).await?;
-        // A merge can detach the topology during any later wait.
+        // A snapshot of the shard can unload the topology during any later wait.
         if shard == ShardId::TOPOLOGY {
             self.wait_for_topology().await?;
         }

@@ -300,11 +300,15 @@ impl RowKey {
                     | UNION
                     | UNION_SCAN
                     | SUCCESSOR
-                    | PATH_CHANGE
                     | POLICY
                     | UNPUBLISHED_RESTRICTION)
             )
         )
+    }
+
+    /// Whether [`crate::topology_worker`] has a copy of the row, if it is one of the topology shard.
+    pub(crate) fn is_topology_row(key: &[u8]) -> bool {
+        matches!(key.first(), Some(&(DIRECTORY | UNION | PATH_CHANGE)))
     }
 }
 

@@ -95,6 +95,7 @@ describe the code as it was when they were written. [The manual](../README.md#do
 - [Overlapping the stages of a merge](merge-pipeline.md)
 - [Large cuts: lock sets, sorted runs and the worker pool](large-cuts.md)
 - [The topology shard](topology-shard.md)
+- [Merges on a second copy of the topology](topology-worker.md)
 - [The apply path](apply-path.md)
 - [Directory calls](directory-calls.md)
 - [The CPU cost of a local call](local-call-cost.md)

@@ -322,9 +322,13 @@ impl MergeBatch {
         }
         let mut has_grown = false;
         reached.into_iter().for_each(|index| has_grown |= self.mark_dependent(index));
-        // The walks of `check_record` have found every cycle without a written directory.
-        self.walks.clear();
-        changes.written.iter().for_each(|&inode| has_grown |= self.mark_cycle(topology, inode));
+        // The walks of `check_record` have found every cycle without a written directory, and `topology` has none of its own.
+        if (0..self.updates.len())
+            .any(|index| self.updates[index].get_new_parent().is_some() && !self.is_dependent(index))
+        {
+            self.walks.clear();
+            changes.written.iter().for_each(|&inode| has_grown |= self.mark_cycle(topology, inode));
+        }
         has_grown
     }
 

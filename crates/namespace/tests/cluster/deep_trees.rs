@@ -23,6 +23,7 @@ const NAME: &str = "directory";
 #[track_caller]
 fn assert_linear(phase: &str) {
     let step_count = NODE_READ_COUNT.replace(0) / DEPTH as u64;
+    println!("{phase}: {step_count} steps per directory");
     assert!(step_count <= MAX_STEPS_PER_DIRECTORY, "{phase} took {step_count} steps per directory");
 }
 

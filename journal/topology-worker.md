@@ -76,3 +76,4 @@ root, to find cycles with independent ones. It now skips that if no independent 
 - `large_union_commit_costs_elections` was not run again, and its cause remains: each replica decodes all `Union` rows of a merge in one turn. Only the copy for jobs does that on a worker.
 - `many_clashes_in_name_group_stall_calls` is not fixed. A scan of the names with a longer common prefix would need no new format, but the keys of a group are ordered by
   a checksum of the whole name. So it takes an index of the conflicts by their literal name, and a migration that builds it.
+- The loop and the workers share the mutex of the queue. A worker of low priority holds it only to take the rows, but the loop waits if it is preempted just then.

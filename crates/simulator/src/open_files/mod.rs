@@ -89,6 +89,8 @@ struct Run {
     failed_step_count: Cell<u64>,
     /// Only compared.
     last_editing_mount: Cell<*const FakeMount>,
+    /// Only compared. Its append to the log has just returned.
+    last_appending_mount: Cell<*const FakeMount>,
     locked_file: LockedFile,
     shared_log: SharedLog,
     counters: Counters,
@@ -170,6 +172,7 @@ pub fn run_seed(seed: u64) -> Outcome {
             process_count: Cell::new(0),
             failed_step_count: Cell::new(0),
             last_editing_mount: Cell::new(std::ptr::null()),
+            last_appending_mount: Cell::new(std::ptr::null()),
             locked_file: LockedFile::default(),
             shared_log: SharedLog::default(),
             counters: Counters::default(),

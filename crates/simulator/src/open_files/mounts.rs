@@ -10,12 +10,14 @@ use pandofs_runtime::probe;
 use pandofs_vfs::fake::FakeMount;
 
 use super::process::Process;
-use super::{Run, SITE, scale_timeout};
+use super::{Run, SITE, Workload, scale_timeout};
 use crate::random::Random;
 
 /// After the last repair. It exceeds the sum of a few timeouts that are scaled by 10.
 pub(super) const FINISH_TIMEOUT: Duration = Duration::from_secs(400);
 const PAUSE_MILLISECONDS: [u64; 7] = [100, 400, 3000, 6000, 12_000, 18_000, 18_000];
+/// It outlasts the leases of a delegation.
+const EVICTION_PAUSE: Duration = Duration::from_secs(18);
 const TRIGGER_TIMEOUT: Duration = Duration::from_secs(1);
 
 pub(super) struct Mount {
@@ -55,6 +57,20 @@ impl Mount {
     }
 }
 
+/// Returns whether `mount` has an unsaved append to the log, which must survive its eviction.
+async fn wait_for_append(run: &Run, mount: &Mount) -> bool {
+    if !run.settings.workloads.iter().any(|workload| matches!(workload, Workload::SharedLog)) {
+        return false;
+    }
+    run.last_appending_mount.set(std::ptr::null());
+    let has_appended = || run.last_appending_mount.get() == Rc::as_ptr(&mount.kernel);
+    let deadline = run.end_time.min(run.simulation.get_time() + 8 * run.step_interval);
+    while !has_appended() && run.simulation.get_time() < deadline {
+        run.simulation.sleep(Duration::from_millis(1)).await;
+    }
+    has_appended()
+}
+
 /// Returns when the processes of the last mount of one host have ended.
 pub(super) async fn run_mount(run: &Rc<Run>) {
     let (simulation, mut mount) = (&run.simulation, Mount::start_with_processes(run));
@@ -74,7 +90,11 @@ pub(super) async fn run_mount(run: &Rc<Run>) {
                 simulation.sleep(Duration::from_millis(2)).await;
             }
         }
-        let pause = simulation.generate_bool(75).then(|| Duration::from_millis(simulation.choose(&PAUSE_MILLISECONDS)));
+        let mut pause =
+            simulation.generate_bool(75).then(|| Duration::from_millis(simulation.choose(&PAUSE_MILLISECONDS)));
+        if simulation.generate_bool(30) && wait_for_append(run, &mount).await {
+            pause = Some(EVICTION_PAUSE);
+        }
         tracing::info!("{:?}: the mount of process {last_process_id} stops for {pause:?}", simulation.get_time());
         if let Some(pause) = pause {
             mount.host.pause();

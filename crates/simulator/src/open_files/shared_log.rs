@@ -42,6 +42,7 @@ impl SharedLog {
             self.0.borrow_mut().push(Record { text: text.clone(), first_index: indexes[0], is_saved: false });
             process.log_edit(format_args!("appends record {index} of {} bytes", text.len()));
             file.write_at(0, text.as_bytes()).await?;
+            process.run.last_appending_mount.set(std::rc::Rc::as_ptr(&process.kernel));
             process.sleep_randomly().await;
             if process.generate_bool(20) {
                 file.sync().await?;

@@ -34,7 +34,7 @@ For a node that can be mapped, the mount now raises the size before each size up
 So a file that only grows is never zeroed before its end. A mount that writes a file alone makes no further call.
 
 Two zeroings remain: that of an update to a smaller size, and that of a call which is still running when its mount gives up the delegation. The mount tracks each from
-before its reply until it has proof of its end, which is the return of the update, or the inode lock. Fills and attribute replies wait up to 50 ms for that, edits 250 ms, and locks 5 s. If
+before its reply until it has proof of its end, which is the return of the update, or the inode lock. Fills and attribute replies wait up to 50 ms for that, edits 250 ms, and locks and opens 5 s. If
 data enters the page earlier, write-backs ignore its zeros until it has been invalidated. So the timeout never decides about saved bytes.
 
 ## Causes that the kernel model shows
@@ -56,3 +56,8 @@ In two races, the mount cannot tell whether a store was lost. It then fails the 
   before that size. Lowering the size only under the delegation was not built: `stat` would wait for silent holders, and `ftruncate` could still not wait for an update whose write-back it blocks.
   At first each later page counted. Then 4 of 10 runs of random edits under a lock failed a `close`, since another thread's read-ahead had asked for such pages before the truncation. They now count only once the kernel's size lets programs store there.
 - K7 ignores a byte after its write has been answered. The write waits 5 ms for the invalidation, and no longer, because it can hold that page's lock.
+
+## Stress
+
+Twelve clusters with three mounts each shared four overloaded cores on Linux 7.3. Processes added records to one growing file of each cluster, by `write` or by stores after an extension, beside readers.
+None of 101,525 saved records was lost. Twelve calls of `fsync` failed with `EIO`. The probable cause was an update from before the node had a mappable handle, so such an `open` now waits for it.

@@ -20,7 +20,7 @@ use crate::{Error, HandleId};
 pub const ZEROING_TIMEOUT: Duration = Duration::from_millis(50);
 /// Longer, so that a fill for which the zeroing waits gives up first. An edit can block the zeroing too.
 const EDIT_TIMEOUT: Duration = Duration::from_millis(250);
-/// A lock call blocks no zeroing, but a fill of remote data can.
+/// A lock call or an `open` blocks no zeroing, but a fill of remote data can.
 const LOCK_TIMEOUT: Duration = Duration::from_secs(5);
 /// A raise sets the size, and can then wait for the page of a fill. The size is read back at this interval.
 const RAISE_CHECK_INTERVAL: Duration = Duration::from_millis(1);
@@ -61,6 +61,7 @@ impl Node {
     }
 
     fn track_zeroing(&self, size: u64, is_update: bool) {
+        tracing::debug!(node = self.id, size, is_update, "tracking a zeroing");
         let range = size..size.next_multiple_of(self.mount.features.page_bytes);
         let zeroing = Rc::new(Zeroing {
             range,
@@ -130,8 +131,8 @@ impl Node {
         }
     }
 
-    /// Lets the stores and cached writes under a new lock find no zeroing. It can give up, and those then report an error.
-    pub async fn delay_lock(&self) {
+    /// Lets the stores and cached writes after a lock call or an `open` find no zeroing. It can give up, and those then report an error.
+    pub async fn delay_stores(&self) {
         self.wait_for_all_zeroings(LOCK_TIMEOUT).await;
     }
 

@@ -27,6 +27,10 @@ impl Vfs {
         if handle.id.is_readable() || flags.is_append {
             handle.node.wait_for_current_cache().await?;
         }
+        // Until now, size updates have raised the size too.
+        if handle.id.is_mappable() {
+            handle.node.delay_stores().await;
+        }
         if handle.id.is_writable() {
             handle.may_truncate.set(true);
             handle.node.expire_attributes();
@@ -128,7 +132,7 @@ impl Vfs {
     pub async fn finish_lock(&self, handle: &Handle) {
         // The lock is held in any case, and the holder's next request gets the same error.
         let _ = handle.node.wait_for_current_cache().await;
-        handle.node.delay_lock().await;
+        handle.node.delay_stores().await;
     }
 
     pub async fn sync_file(&self, id: HandleId) -> Result<(), Error> {

@@ -36,6 +36,12 @@ impl MountPaths {
         self.device.get().is_some_and(|device| device == format!("{major}:{minor}").as_bytes())
     }
 
+    /// The name of the connection in the FUSE control file system, which is the device number as the kernel encodes it.
+    pub fn find_connection_id(&self) -> Option<u32> {
+        let (major, minor) = str::from_utf8(self.device.get()?).ok()?.split_once(':')?;
+        Some(major.parse::<u32>().ok()? << 20 | minor.parse::<u32>().ok()?)
+    }
+
     /// The current paths of the root of the mount.
     pub fn list_mount_points(&self) -> Vec<PathBuf> {
         let mounts = list_root_mounts().into_iter().filter(|(device, _)| Some(device) == self.device.get());

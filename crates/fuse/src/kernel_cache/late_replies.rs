@@ -63,8 +63,8 @@ impl LateReplies {
 }
 
 impl KernelCache {
-    pub fn start_watchdog(&self) -> io::Result<()> {
-        if let Some(watchdog) = Watchdog::start(self.notifications.get_connection())? {
+    pub fn start_watchdog(&self, connection_id: Option<u32>) -> io::Result<()> {
+        if let Some(watchdog) = Watchdog::start(self.notifications.get_connection(), connection_id)? {
             self.late_replies.watchdog.get_or_init(|| watchdog);
         }
         Ok(())

@@ -4,8 +4,12 @@
 //! is stopped, the watchdog expires those attributes, so that their next use waits for the mount.
 //!
 //! It takes the FUSE connection only for that moment, so that the connection still ends with the mount's process.
+//!
+//! A killed mount does not end while one of its notifications waits for a request, because that thread keeps the connection
+//! open. The watchdog then aborts the connection.
 
 use std::collections::BTreeSet;
+use std::fs::File;
 use std::io::{self, Read, Write};
 use std::os::fd::{AsFd, AsRawFd, BorrowedFd, OwnedFd, RawFd};
 use std::os::unix::net::UnixStream;
@@ -13,6 +17,7 @@ use std::os::unix::process::CommandExt;
 use std::process::{Child, Command, Stdio};
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
+use std::time::Duration;
 use std::{env, process, thread};
 
 use nix::sys::memfd::{MFdFlags, memfd_create};
@@ -25,6 +30,7 @@ use crate::nodes::NodeId;
 use crate::notifications::Notifications;
 
 const PROGRAM_NAME: &str = "pandofs-watchdog";
+const EXIT_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 
 /// Whether this program has called [`run_watchdog_if_requested`].
 static IS_SUPPORTED: AtomicBool = AtomicBool::new(false);
@@ -39,7 +45,8 @@ pub(super) struct Watchdog {
 
 impl Watchdog {
     /// `connection` must stay open under its number. Returns `None` if this program cannot run as a watchdog.
-    pub fn start(connection: BorrowedFd) -> io::Result<Option<Self>> {
+    /// `connection_id` is its name in the FUSE control file system.
+    pub fn start(connection: BorrowedFd, connection_id: Option<u32>) -> io::Result<Option<Self>> {
         if !IS_SUPPORTED.load(Relaxed) {
             return Ok(None);
         }
@@ -49,6 +56,7 @@ impl Watchdog {
         let process = Command::new("/proc/self/exe")
             .arg0(PROGRAM_NAME)
             .arg(connection.as_raw_fd().to_string())
+            .args(connection_id.map(|id| id.to_string()))
             .current_dir("/")
             .process_group(0)
             .stdin(OwnedFd::from(input))
@@ -93,6 +101,13 @@ pub fn run_watchdog_if_requested() {
         return IS_SUPPORTED.store(true, Relaxed);
     }
     let connection = arguments.next().and_then(|argument| argument.to_str()?.parse().ok());
+    // The file stays bound to this connection, even if a later one gets the same id.
+    let open_abort_file = |id: std::ffi::OsString| {
+        File::options().write(true).open(format!("/sys/fs/fuse/connections/{}/abort", id.display())).ok()
+    };
+    if let (Some(abort_file), Some(parent)) = (arguments.next().and_then(open_abort_file), getppid()) {
+        drop(thread::Builder::new().spawn(move || abort_after_exit(parent, abort_file)));
+    }
     let result = connection.ok_or_else(|| io::Error::other("expected a descriptor number")).and_then(watch_parent);
     if let Err(error) = &result {
         eprintln!("{PROGRAM_NAME}: {error}; the kernel's cache can outlast a lease while the mount is stopped");
@@ -122,9 +137,21 @@ fn watch_parent(connection: RawFd) -> io::Result<()> {
     Ok(())
 }
 
+/// The main thread of `parent` is a zombie while its other threads are still exiting.
+fn abort_after_exit(parent: Pid, mut abort_file: File) -> io::Result<()> {
+    while !has_state(parent, &["Z"]) {
+        thread::sleep(EXIT_CHECK_INTERVAL);
+    }
+    abort_file.write_all(b"1")
+}
+
 fn is_stopped(process: Pid) -> bool {
+    has_state(process, &["T", "t"])
+}
+
+fn has_state(process: Pid, states: &[&str]) -> bool {
     let status = read_process_file(&process.as_raw_nonzero().to_string(), "status");
-    matches!(list_fields(&status, "State:").next(), Some("T" | "t"))
+    list_fields(&status, "State:").next().is_some_and(|state| states.contains(&state))
 }
 
 /// Needs Linux 5.6.

@@ -27,11 +27,20 @@ With a debug build on a busy machine, all checks of `scripts/test-posix` pass on
 
 The other seven experiments with the mount of an ordinary user passed there. None has run on a later kernel, so no test has run the direct handles after a lazy unmount.
 
+After the second form of K17, fsx and 39 of 42 experiments passed on 5.10, with a debug build on a host with a load average of 40 to 130. The final check that the cluster is healthy failed there. The other three were repeated with a release build.
+
+| Experiment | First run | Beside a compilation | At a load average of 25 |
+|---|---|---|---|
+| `seek_end` | Timeout | `EIO` from a retired node, after the mount had reached no server for 20 s | Passed |
+| `copy_after_close` | Timeout | Timeout | Passed |
+| `killed_mount_ends` | The killed mount did not exit within 20 s | Timeout | Passed |
+
+An invalidation is a `write` on the FUSE device. One that waits for a page while the mount gets `SIGKILL` keeps the device open, which probably explains that first run.
+Since then, the watchdog aborts the connection if it finds the mount's main thread to be a zombie. It is not known whether the one passing run needed that.
+
 ## Open points
 
 - `evicted_mapping` once found its resumed mount disconnected (`ENOTCONN`), in 1 of 8 early runs. The log was not kept, and the cause is unknown.
   It did not recur in 90 runs, 30 at a time, or in 32 runs of `random_calls_beside_eviction`. A failed experiment prints the exit status and the log of each mount.
-- An invalidation is a `write` on the FUSE device. By the kernel's source, one that waits for a page while the mount gets `SIGKILL` keeps the device
-  open, and so waits until `umount --force`. `killed_mount_ends` tries to cause that, and has not on 7.3. A child process that writes
-  the connection's `abort` file when the mount dies would end the wait.
+- With `--no-cache`, or if `/sys/fs/fuse/connections` is not mounted, nothing aborts the connection of a killed mount. It can then wait until `umount --force`.
 - The control descriptor of an unprivileged mount can make `umount` fail until the release of the last handle.

@@ -80,3 +80,14 @@ allows for three replicas.
   Only a longer lease would change that, and a stopped mount would then delay writers for longer.
 - Through mounts, the p99 of `eda`'s reads is 15 to 27 ms at 3,000 calls/s, against about 1.2 ms from the library at 10,000.
   It has not been broken down.
+
+## Short polling on a busy host
+
+Polling for 100 µs at any load, and letting the FUSE thread poll the device for 150 µs too, was tried and not kept. These are the ranges of three or six alternating runs of one process, on tmpfs
+and four cores that other programs also used. Only writes in calls of 64 KiB and random writes can have gained, so repeat it on an idle machine.
+
+| Polling | Sequential 4 KiB write, µs | Random, µs | Cached read, µs | 64 KiB writes, MB/s | Cold reads, MB/s | Create with 2 kB, µs |
+|---|---|---|---|---|---|---|
+| None | 34 to 47 | 70 to 103 | 1.0 to 1.7 | 169 to 260 | 408 to 470 | 1,482 to 1,713 |
+| Event loop | 38 to 51 | 43 to 77 | 1.0 to 2.4 | 240 to 305 | 427 to 489 | 1,544 to 1,895 |
+| Both threads | 38 to 48 | 49 to 86 | 0.9 to 1.0 | 230 to 292 | 412 to 434 | 1,449 to 1,943 |

@@ -152,7 +152,11 @@ impl Buffer {
             let lock_holder = self.get_locks().get_registration().map(|registration| registration.holder);
             let request =
                 Acquire { epoch, lock_holder, may_queue, ..caller.create_request(self.get_reference(), level) };
-            match caller.wait_for_grant(request, is_awaited).await.inspect_err(|&error| self.observe_error(error))? {
+            let grant =
+                caller.wait_for_grant(request, is_awaited).await.inspect_err(|&error| self.observe_error(error))?;
+            // This buffer's own return can have overtaken the call, and ended the epoch.
+            self.wait_until(|| grant.is_some() || !self.lock_state().access.is_returning()).await;
+            match grant {
                 _ if self.get_epoch() != epoch => return Ok(()),
                 None => {
                     self.lose_delegation();

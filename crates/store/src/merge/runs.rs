@@ -38,11 +38,20 @@ mod tests {
     #[test]
     fn run_and_rows_keep_every_write_of_a_key_in_order() {
         let put = |key: &'static [u8]| Write::Put { key, value: &b"value"[..] };
-        let (deletion, delta) = (Write::Delete { key: &b"b"[..] }, Write::Delta { key: &b"c"[..], delta: &b"1"[..] });
-        let writes = WriteBatch::from_iter([put(b"b"), deletion, delta, put(b"c"), put(b"o"), put(b"\xF7"), put(b"a")]);
-        let (run, rows) = build_run(&writes, |key| key == b"o", HistoryTags::default());
+        let (deletion, delta) =
+            (Write::Delete { key: &b"\x02"[..] }, Write::Delta { key: &b"\x03"[..], delta: &b"1"[..] });
+        let writes = WriteBatch::from_iter([
+            put(b"\x02"),
+            deletion,
+            delta,
+            put(b"\x03"),
+            put(b"\x04"),
+            put(b"\xF7"),
+            put(b"\x01"),
+        ]);
+        let (run, rows) = build_run(&writes, |key| key == b"\x04", HistoryTags::default());
         let run_writes = WritePart::Run(run.unwrap()).list_writes(&KeyRange::all());
-        assert_eq!(Vec::from_iter(run_writes.iter()), [put(b"a"), put(b"b")]);
-        assert_eq!(Vec::from_iter(rows.iter()), [deletion, delta, put(b"c"), put(b"o"), put(b"\xF7")]);
+        assert_eq!(Vec::from_iter(run_writes.iter()), [put(b"\x01"), put(b"\x02")]);
+        assert_eq!(Vec::from_iter(rows.iter()), [deletion, delta, put(b"\x03"), put(b"\x04"), put(b"\xF7")]);
     }
 }

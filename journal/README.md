@@ -84,6 +84,7 @@ describe the code as it was when they were written. [The manual](../README.md#do
 - [Monitoring](monitoring.md)
 - [A deployment from the manual alone](first-deployment.md)
 - [Writes beside dead nodes, and racks](spare-nodes-and-racks.md)
+- [Hard mounts](hard-mounts.md)
 
 ## Speed
 
@@ -94,6 +95,7 @@ describe the code as it was when they were written. [The manual](../README.md#do
 - [Merge speed](merge-speed.md)
 - [Overlapping the stages of a merge](merge-pipeline.md)
 - [Large cuts: lock sets, sorted runs and the worker pool](large-cuts.md)
+- [Catch-up is slower than in 0.3.0](catch-up-regression.md)
 - [The topology shard](topology-shard.md)
 - [Merges on a second copy of the topology](topology-worker.md)
 - [The apply path](apply-path.md)

@@ -59,7 +59,7 @@ Three further rows were accepted earlier, and only their new cases were reviewed
 
 | Bug | State |
 |---|---|
-| Old bytes or `EPERM` on a watcher that a new leader does not know yet, or of a file on another shard than the commit's coordinator | **Not agreed.** No attempt is recorded. The leader could delay such replies by one poll interval, and wait for the other shards. |
+| Old bytes or `EPERM` on a watcher that a new leader does not know yet, or of a file on another shard than the commit's coordinator | **Not agreed.** No attempt is recorded. The leader could delay such replies by one poll interval, and wait for the other shards. That was built afterwards, and has not been reviewed. Nor has the exemption of a queued writer that never asked for pages, which is a choice of cost. |
 
 ## Replaced tests
 

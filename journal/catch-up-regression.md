@@ -1,0 +1,35 @@
+# Catch-up is slower than in 0.3.0
+
+The work on recovery points, history rows and private directories was only measured with `metadata`, where it cost 10% of CPU. The first
+`catch-up` at full load afterwards did not end within its timeout. The first guess was the new sorted runs. That was wrong: the commit before all
+speed work is slower still.
+
+These runs are on an idle machine of 32 cores, with five sites of three nodes on tmpfs:
+
+    pandofs bench catch-up --cluster DIR --backlog 1500000 --rate 3000 --shared-entries 30000
+
+| Commit | Convergence, s | Local p99, ms | CPU for each operation, µs |
+|---|---|---|---|
+| 0.3.0 | 8.9, 6.4, 7.4 | 321, 211, 254 | 121, 85, 101 |
+| `e2520b93`, before the speed work | One run, unfinished 90 s after the heal | | |
+| `17d677e6`, with [large cuts](large-cuts.md), [runs](sorted-runs.md), [frames](inbox-frames.md) and [the topology's worker](topology-worker.md) | 32.8, 29.1, 37.4 | 509, 367, 512 | 352, 314, 378 |
+
+The runs of 0.3.0 alternated with another commit, on another machine of the same type. Setting up and queueing the backlog take about as long as before.
+The replay of one origin's backlog into one site, with which the speed work was tuned, takes 16 µs for each call and does not show the problem.
+
+## What is known
+
+A profile of 8 s after the heal is flat. The event loops have 31% of the machine, the blocking workers 28%, and compaction 10%. The largest functions of
+the workers are point reads of tables, which decompress a block each time, and the search for racing moves (`DepartureGraph::list_relocations`,
+`Search::visit_directories`). That search is serial, and its input is every move that is not yet stable, which in a partition is every move.
+It is the first suspect, but no run has isolated it.
+
+## Next
+
+1. Run the command above with that search switched off, and then without history rows, to separate their shares.
+2. Measure every change of the merge with five origins and a partition, not only with the replay.
+
+## The cost of filesets
+
+`metadata --rate 8000 --duration 12 --directories 10000 --shared-entries 20000` took 399, 486 and 491 µs of CPU for each operation before the usage counters,
+and 511, 500 and 491 with them. The medians differ by 3.0%, which is the limit. The host was busy in the first run, and no quota was set.

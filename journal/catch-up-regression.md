@@ -17,17 +17,28 @@ These runs are on an idle machine of 32 cores, with five sites of three nodes on
 The runs of 0.3.0 alternated with another commit, on another machine of the same type. Setting up and queueing the backlog take about as long as before.
 The replay of one origin's backlog into one site, with which the speed work was tuned, takes 16 µs for each call and does not show the problem.
 
-## What is known
+## The cause
 
 A profile of 8 s after the heal is flat. The event loops have 31% of the machine, the blocking workers 28%, and compaction 10%. The largest functions of
-the workers are point reads of tables, which decompress a block each time, and the search for racing moves (`DepartureGraph::list_relocations`,
-`Search::visit_directories`). That search is serial, and its input is every move that is not yet stable, which in a partition is every move.
-It is the first suspect, but no run has isolated it.
+the workers are point reads of tables, and the search for racing moves of the rule for [private directories](private-directories.md). Two builds
+that break that rule isolate it, with one run each:
+
+| Build | Convergence, s | Local p99, ms | CPU for each operation, µs |
+|---|---|---|---|
+| `find_relocations` returns at once | 7.3 | 351 | 119 |
+| The search walks and locks as usual, but `DepartureGraph::list_relocations` returns nothing | 8.8 | 122 | 132 |
+
+So the cost is that function and the work for its results, not the walk and not the history rows. By reading, in a partition each move races every move of
+another site above it. Each resulting relocation has the ownership of all its ancestors locked and read from their shards, in two further steps, and again in
+each later merge that finds it. A relocation restricts nothing unless one of those ancestors is private.
+
+Even without the rule, this catch-up is no faster than that of 0.3.0. The gains of the replay do not reach five sites on one machine at this size.
 
 ## Next
 
-1. Run the command above with that search switched off, and then without history rows, to separate their shares.
-2. Measure every change of the merge with five origins and a partition, not only with the replay.
+1. Let the topology shard know which directories are barriers, and drop a departure before the comparison if none is above its former parent.
+   The proof must cover a narrowing that races the merge, and a barrier that the same merge creates.
+2. Measure every change of the merge with five origins and a partition, not only with the replay. Run 10 million operations, and `--shared-paths`.
 
 ## The cost of filesets
 

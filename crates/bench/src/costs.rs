@@ -1,7 +1,7 @@
 //! The work that the nodes of one site do for each call and for each merge, while any load runs.
 
 use std::collections::BTreeMap;
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, Result};
 use bytes::Bytes;
@@ -14,6 +14,8 @@ use serde::Serialize;
 
 const TIMEOUT: Duration = Duration::from_secs(10);
 
+const SAMPLE_INTERVAL: Duration = Duration::from_millis(500);
+
 type Counters = BTreeMap<String, u64>;
 
 #[derive(Clone, Debug, PartialEq, Serialize)]
@@ -25,6 +27,36 @@ pub struct Cost {
     /// For each of the site's own calls. `None` if there was none.
     pub per_call: Option<f64>,
     pub per_merge: Option<f64>,
+}
+
+/// The totals of one node since its start.
+#[derive(Serialize)]
+pub struct CounterSample {
+    pub node: String,
+    pub unix_seconds: f64,
+    pub counters: Counters,
+}
+
+/// Passes a sample of each node of the cluster to `consume` twice a second. A node that does not answer has no sample.
+pub fn sample_counters(
+    cluster: &ClusterDirectory,
+    duration: Duration,
+    consume: impl Fn(CounterSample) -> Result<()>,
+) -> Result<()> {
+    run_with_router(cluster, Identity::Administrator, async |router| {
+        let end = router.runtime.get_monotonic_time() + duration;
+        let sample_node = async |node| {
+            while router.runtime.get_monotonic_time() < end {
+                if let Ok(counters) = read_counters(cluster, &router, node).await {
+                    let unix_seconds = SystemTime::UNIX_EPOCH.elapsed()?.as_secs_f64();
+                    consume(CounterSample { node: cluster.get_node_name(node).to_string(), unix_seconds, counters })?;
+                }
+                router.runtime.sleep(SAMPLE_INTERVAL).await;
+            }
+            Ok(())
+        };
+        try_join_all(cluster.get_config().list_nodes().map(|(node, _)| sample_node(node))).await.map(drop)
+    })?
 }
 
 /// Fails unless every node of `site` in the cluster file answers.

@@ -32,7 +32,7 @@ use anyhow::Result;
 use pandofs_cluster_config::ClusterDirectory;
 use pandofs_runtime_host::{Identity, run_with_router};
 
-pub use crate::costs::{Cost, measure_costs};
+pub use crate::costs::{Cost, CounterSample, measure_costs, sample_counters};
 pub use crate::deletes::{DeleteResults, LatencyComparison, ResourceSample};
 use crate::driver::Group;
 pub use crate::large_directory::SizeComparison;

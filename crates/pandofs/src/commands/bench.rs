@@ -9,7 +9,7 @@ use clap::{Args, Subcommand, ValueEnum};
 use pandofs_bench::{DeleteParameters, Load, Machine, Mix, Settings, TreeSize, Workload, run_benchmark};
 use pandofs_dev::UsageError;
 
-use super::bench_costs::CostsCommand;
+use super::bench_costs::{CostsCommand, CountersCommand};
 use super::bench_report::format_report;
 use crate::arguments::{ClusterArgument, parse_seconds};
 use crate::output::{print_json, print_line};
@@ -30,6 +30,7 @@ pub enum BenchCommand {
     #[command(flatten)]
     Workload(Box<WorkloadCommand>),
     Costs(CostsCommand),
+    Counters(CountersCommand),
 }
 
 #[derive(Subcommand)]
@@ -283,6 +284,7 @@ impl BenchCommand {
         match self {
             Self::Workload(command) => command.run(),
             Self::Costs(command) => command.run(),
+            Self::Counters(command) => command.run(),
         }
     }
 }

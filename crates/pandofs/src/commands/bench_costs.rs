@@ -1,10 +1,10 @@
-//! `pandofs bench costs`.
+//! `pandofs bench costs` and `pandofs bench counters`.
 
 use std::time::Duration;
 
 use anyhow::Result;
 use clap::Args;
-use pandofs_bench::{Cost, measure_costs};
+use pandofs_bench::{Cost, measure_costs, sample_counters};
 
 use super::bench::parse_duration;
 use crate::arguments::ClusterArgument;
@@ -39,5 +39,22 @@ impl CostsCommand {
         };
         let header = ["COUNTER", "PER SECOND", "BUSIEST NODE", "PER CALL", "PER MERGE"];
         if self.json { print_json(&costs) } else { print_line(format_table(header, costs.iter().map(format_row))) }
+    }
+}
+
+/// Print the counters of every node twice a second, as one JSON object for each line
+#[derive(Args)]
+#[command(after_help = "Example:\n  pandofs bench counters --cluster /tmp/demo --duration 60 > counters.jsonl")]
+pub struct CountersCommand {
+    #[command(flatten)]
+    cluster: ClusterArgument,
+    /// The length of the recording
+    #[arg(long, value_name = "SECONDS", default_value = "10", value_parser = parse_duration)]
+    duration: Duration,
+}
+
+impl CountersCommand {
+    pub fn run(self) -> Result<()> {
+        sample_counters(&self.cluster.load()?, self.duration, |sample| print_line(serde_json::to_string(&sample)?))
     }
 }

@@ -1,5 +1,6 @@
 //! `bench` and `fsck`.
 
+use std::collections::BTreeMap;
 use std::net::TcpListener;
 use std::time::Duration;
 use std::{fs, thread};
@@ -103,6 +104,13 @@ fn costs_are_counted_per_call() {
             }
         }
     });
+    let mut call_counts = BTreeMap::new();
+    for line in cluster.run_command("bench counters --duration 1").lines() {
+        let sample: Value = serde_json::from_str(line).unwrap();
+        call_counts.insert(sample["node"].to_string(), sample["counters"]["calls"].as_u64().unwrap_or(0));
+    }
+    assert_eq!(call_counts.len(), 6, "{call_counts:?}");
+    assert!(call_counts.values().sum::<u64>() >= 500, "{call_counts:?}");
 }
 
 #[test]

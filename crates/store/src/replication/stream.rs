@@ -13,7 +13,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures_util::future::{Either, select};
-use pandofs_runtime::probe;
+use pandofs_runtime::{count, probe};
 use pandofs_transport::{RouteError, Service, SiteId};
 use serde::{Deserialize, Serialize};
 use tokio::sync::{Mutex, Notify, oneshot};
@@ -392,6 +392,7 @@ impl Replication {
         if after > position.through || through <= position.through {
             return Ok((position, None));
         }
+        count!("stream.received_bytes", items.len());
         let has_permit = validated.is_some();
         let validated = validated.or_else(|| ValidatedItems::validate_frame(&items, through, None));
         let validated = validated.ok_or(StoreError::InvalidRequest)?;

@@ -218,11 +218,21 @@ impl RunningJob {
     }
 
     fn start_round(&self, round: Round, mailboxes: Mailboxes) -> impl Future<Output = Replies> + use<> {
-        join_all(mailboxes.into_iter().map(|(shard, mut batches)| {
+        let (runtime, kind) = (self.leader.runtime.clone(), self.description.kind);
+        let calls = join_all(mailboxes.into_iter().map(|(shard, mut batches)| {
             batches.sort_by_key(|&(sender, _)| sender);
             let (job, token) = (self.description.clone(), self.tokens.get(&shard).copied());
-            self.merges.clone().call_step(shard, StepRequest { job, token, round, batches }, self.step_timeout)
-        }))
+            let (runtime, request) = (runtime.clone(), StepRequest { job, token, round, batches });
+            let call = self.merges.clone().call_step(shard, request, self.step_timeout);
+            call.map(move |reply| (reply, runtime.get_monotonic_time()))
+        }));
+        let start = runtime.get_monotonic_time();
+        calls.map(move |replies| {
+            if kind == JobKind::Merge {
+                count_reply_times(replies.iter().map(|&((shard, _), time)| (shard, time - start)));
+            }
+            replies.into_iter().map(|(reply, _)| reply).collect()
+        })
     }
 
     /// Returns the time for which the slowest shard has worked.
@@ -296,6 +306,23 @@ impl RunningJob {
         }
         Ok(())
     }
+}
+
+/// Counts when the topology shard has answered a round, and when half, 90% and all of the data shards have.
+fn count_reply_times(reply_times: impl Iterator<Item = (ShardId, Duration)>) {
+    let mut data_times = Vec::new();
+    for (shard, time) in reply_times {
+        match shard {
+            ShardId::TOPOLOGY => count!("merges.replies.topology_us", time: time),
+            _ => data_times.push(time),
+        }
+    }
+    data_times.sort_unstable();
+    let Some(&last_time) = data_times.last() else { return };
+    let get_percentile = |percent: usize| data_times[(data_times.len() * percent).div_ceil(100) - 1];
+    count!("merges.replies.data_p50_us", time: get_percentile(50));
+    count!("merges.replies.data_p90_us", time: get_percentile(90));
+    count!("merges.replies.data_last_us", time: last_time);
 }
 
 impl Merges {

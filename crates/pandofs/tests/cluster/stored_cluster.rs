@@ -3,16 +3,23 @@
 //! An archive is the directory of a stopped local cluster, with keys that protect nothing else, and `expected.txt`. Its
 //! older changes are in checkpoints. Its last ones are only in the logs of austin, and have not reached munich. In a
 //! `backlog` archive, munich has received changes that it has not merged.
+//!
+//! From format 4 on, both have filesets with policies, and compressed chunks. The tables and the logs of munich have installed
+//! runs in a `cluster` archive, and its inboxes have frames in a `backlog` archive. Their generation fails otherwise.
 
+use std::collections::BTreeMap;
 use std::fmt::Write;
+use std::io::ErrorKind;
+use std::ops::RangeInclusive;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 use std::{fs, thread};
 
 use pandofs_cluster_config::ClusterDirectory;
+use pandofs_runtime::codec::decode;
 use pandofs_runtime_host::{Identity, run_with_router};
 use pandofs_server::get_node_status;
-use pandofs_transport::{ShardId, SiteId, SiteMap};
+use pandofs_transport::{Service, ShardId, SiteId, SiteMap};
 use rustix::fs::{XattrFlags, lgetxattr, llistxattr, removexattr, setxattr};
 
 use crate::harness::{
@@ -24,12 +31,16 @@ const MAX_ARCHIVE_BYTES: u64 = 1_500_000;
 const LOG_SEGMENT_BYTES: u64 = 8 << 20;
 /// Above the threshold at which a directory is split.
 const SPLIT_ENTRY_COUNT: usize = 4050;
+/// Formats 1 to 3 have none of them.
+const FILESETS: [&str; 2] = ["limited", "single-writer"];
+const ZSTD_MAGIC: [u8; 4] = [0x28, 0xB5, 0x2F, 0xFD];
 
 fn get_fixture_directory() -> PathBuf {
     Path::new(env!("CARGO_MANIFEST_DIR")).join("../../tests/fixtures")
 }
 
-/// One line for each name, extended attribute, conflict and file of a snapshot that `site_index` shows. The format never changes.
+/// One line for each name, extended attribute, conflict, file of a snapshot and fileset that `site_index` shows. The format never
+/// changes.
 fn describe_site(cluster: &TestCluster, site_index: usize) -> String {
     let (site, mut text) = (&cluster.load_summary().sites[site_index], String::new());
     for (path, TreeEntry { inode, mode, owner, link_count, size, mtime, content }) in read_tree(&site.mounts[0]) {
@@ -48,13 +59,40 @@ fn describe_site(cluster: &TestCluster, site_index: usize) -> String {
         writeln!(text, "conflict {} {}", conflict["kind"], conflict["path"]).unwrap();
     }
     // Formats 1 to 3 have no snapshot. A mount gives the files of one inode numbers of its own.
-    let snapshot = site.mounts[0].join("data/.snapshot/stored");
-    for (path, entry) in snapshot.exists().then(|| read_tree(&snapshot)).into_iter().flatten() {
+    let snapshots = ["data/.snapshot/stored", "merged/.snapshot/merged"].map(|path| site.mounts[0].join(path));
+    for (path, entry) in snapshots.iter().filter(|path| path.exists()).flat_map(|path| read_tree(path)) {
         let TreeEntry { mode, owner, link_count, mtime, content, .. } = entry;
         let hash = content.map(|content| blake3::hash(&content).to_hex());
         writeln!(text, "snapshot {path:?} {mode:o} {owner:?} {link_count} {mtime:?} {hash:?}").unwrap();
     }
+    for name in FILESETS.into_iter().filter(|name| site.mounts[0].join(name).exists()) {
+        let usage = query_usage(&site.mounts[0].join(name));
+        for row in [&usage].into_iter().chain(usage["users"].as_array().unwrap()) {
+            let fields = ["uid", "bytes", "file_count", "quota_bytes", "quota_files", "writer"];
+            writeln!(text, "fileset {name} {}", fields.map(|field| format!("{field}={}", row[field])).join(" "))
+                .unwrap();
+        }
+    }
     text
+}
+
+fn query_usage(directory: &Path) -> serde_json::Value {
+    serde_json::from_str(&run_script(directory, "pandofs usage --json")).unwrap()
+}
+
+fn assert_policies_apply(mounts: &[PathBuf]) {
+    let write_file =
+        |mount: &Path, path, length| fs::write(mount.join(path), vec![1; length]).map_err(|error| error.kind());
+    for mount in mounts {
+        assert_eq!(write_file(mount, "limited/large", 2 << 20), Err(ErrorKind::QuotaExceeded));
+        fs::remove_file(mount.join("limited/large")).unwrap();
+        assert_eq!(
+            fs::hard_link(mount.join("limited/own"), mount.join("data/own")).unwrap_err().kind(),
+            ErrorKind::CrossesDevices
+        );
+    }
+    assert_eq!(write_file(&mounts[0], "single-writer/new", 1), Ok(()));
+    assert_eq!(write_file(&mounts[1], "single-writer/other", 1), Err(ErrorKind::ReadOnlyFilesystem));
 }
 
 fn assert_archive_opens(archive: &Path) {
@@ -76,6 +114,9 @@ fn assert_archive_opens(archive: &Path) {
     assert!(has_split_directory(&cluster));
 
     let mounts = cluster.list_mounts();
+    if expected.contains("\nfileset ") {
+        assert_policies_apply(&mounts);
+    }
     run_script(&mounts[1], "echo appended >> data/chunked; mv split/0 data/moved; rm data/link");
     cluster.sync_sites();
     assert!(fs::read(mounts[0].join("data/chunked")).unwrap().ends_with(b"appended\n"));
@@ -92,10 +133,11 @@ fn wait_for_counts(cluster: &TestCluster, site_index: usize) {
         expected.lines().eq([site["file_count"].to_string(), site["directory_count"].to_string()])
     });
     let mount = &cluster.list_mounts()[site_index];
-    let script = r"find ! -type d -printf '%i %s\n' | sort -u | awk '{ bytes += $2 } END { print bytes, NR }'";
-    let expected = run_script(mount, script);
+    let pruning = FILESETS.map(|name| format!("-path ./{name} -prune -o")).join(" ");
+    let sum = "sort -u | awk '{ bytes += $2 } END { print bytes, NR }'";
+    let expected = run_script(mount, &format!(r"find {pruning} ! -type d -printf '%i %s\n' | {sum}"));
     wait_until("the usage equals the sizes that `find` shows", || {
-        let usage: serde_json::Value = serde_json::from_str(&run_script(mount, "pandofs usage --json")).unwrap();
+        let usage = query_usage(mount);
         expected.trim() == format!("{} {}", usage["bytes"], usage["file_count"]) && usage["is_counting"] == false
     });
 }
@@ -145,6 +187,7 @@ fn write_backlog_archive(archive: &Path) {
     let cluster = TestCluster::start("--sites 2 --nodes 6 --shards 2 --wan none");
     let (directory, mounts) = (cluster.get_directory(), cluster.list_mounts());
     run_script(&mounts[0], "mkdir a b deleted; echo 0 > edited; echo 0 > deleted/file; echo 0 > private");
+    create_single_writer_fileset(&mounts[0]);
     cluster.sync_sites();
     cluster.run_command("dev partition DIR munich");
     let clashes = "mkdir twin; echo $SITE > twin/$SITE; echo $SITE > edited; echo $SITE > clash";
@@ -159,6 +202,8 @@ fn write_backlog_archive(archive: &Path) {
     cluster.run_command("dev heal DIR");
     thread::sleep(Duration::from_secs(10));
     cluster.run_command("dev down DIR");
+    assert!(read_node_files(&directory, "munich", "log").any(|log| has_frame_row(&log)), "no inbox row is a frame");
+    assert_chunks_are_compressed(&directory);
 
     // The expected tree is what this release makes of the same directory.
     run_script(&directory, "mkdir ../stopped; cp -a cluster.toml dev.json certificates data ../stopped");
@@ -182,6 +227,7 @@ fn write_archive(archive: &Path) {
     run_script(&directory, "sed -i 's/^write_buffer_mib = .*/write_buffer_mib = 1/' cluster.toml");
     cluster.run_command("dev up DIR");
     write_objects(&mounts[0]);
+    create_single_writer_fileset(&mounts[0]);
     fs::write(mounts[0].join("data/only-in-snapshot"), generate_bytes(3, 20_000)).unwrap();
     run_script(&mounts[0], "pandofs snapshot create stored --expires never; rm data/only-in-snapshot");
     run_script(&mounts[0], "mkdir tagged; echo tagged > tagged/file; pandofs tag create stored tagged");
@@ -194,20 +240,103 @@ fn write_archive(archive: &Path) {
         cluster.sync_sites();
     }
     wait_until("every node has a checkpoint and has trimmed its log", || has_checkpoints(&directory));
+    // This merge exceeds the write buffer, so a checkpoint stores its runs.
+    merge_backlog(&cluster, "mkdir -m 777 merged; cd merged", 1..=600);
+    let has_stored_run =
+        || read_node_files(&directory, "munich", "metadata/manifest").any(|bytes| has_installation(&bytes));
+    wait_until("a table of munich has an installed run", has_stored_run);
     // A restart drops the history in the engine's manifest.
     cluster.run_command("dev down DIR");
+    run_script(&directory, "sed -i 's/^write_buffer_mib = .*/write_buffer_mib = 64/' cluster.toml");
     cluster.run_command("dev up DIR");
+    // Only the history of the stored runs has the files that the next merge deletes or replaces.
+    run_script(&mounts[1], "pandofs snapshot create merged --expires never");
+    cluster.sync_sites();
+    merge_backlog(&cluster, "cd merged; seq 100 | xargs rm", 401..=800);
+    cluster.run_command("dev down DIR");
+    cluster.run_command("dev up DIR");
+    cluster.sync_sites();
+    assert!(count_installed_rows(&directory) > 0, "no replayed log has a run");
 
     cluster.run_command("dev partition DIR munich");
     fs::write(mounts[0].join("data/unshipped"), generate_bytes(2, 70_000)).unwrap();
     run_script(&mounts[0], "mkdir logged; echo logged > logged/file; mv split/1 logged/; rm split/2");
     let expected = describe_site(&cluster, 0);
-    for kind in ["name_clash", "concurrent_write", "revived", "move_undone", "access_race", "only-in-snapshot"] {
+    for kind in [
+        "name_clash",
+        "concurrent_write",
+        "revived",
+        "move_undone",
+        "access_race",
+        "only-in-snapshot",
+        "quota_files=7",
+        "snapshot \"100\"",
+    ] {
         assert!(expected.contains(kind), "the description lacks {kind}");
     }
     fs::write(directory.join(EXPECTED_FILE_NAME), expected).unwrap();
     cluster.run_command("dev down DIR");
+    assert!(has_stored_run(), "compaction has rewritten the installed runs");
+    assert_chunks_are_compressed(&directory);
     pack_cluster(&directory, archive);
+}
+
+/// Runs `script` at austin and then writes inline files with `names`, all of which munich merges at once.
+fn merge_backlog(cluster: &TestCluster, script: &str, names: RangeInclusive<u32>) {
+    cluster.run_command("dev partition DIR munich");
+    let (first, last) = names.into_inner();
+    let script = format!("{script}; for name in $(seq {first} {last}); do printf %4000s $name-{last} > $name; done");
+    run_script(&cluster.list_mounts()[0], &script);
+    cluster.run_command("dev heal DIR");
+    cluster.sync_sites();
+}
+
+fn create_single_writer_fileset(mount: &Path) {
+    let script = "umask 0; pandofs fileset create single-writer; echo austin > single-writer/file
+                  pandofs fileset set single-writer --writer austin";
+    run_script(mount, script);
+}
+
+/// The contents of the file `path`, or of the files in that directory, at each node of `site`.
+fn read_node_files(directory: &Path, site: &str, path: &str) -> impl Iterator<Item = Vec<u8>> {
+    let paths = run_script(directory, &format!("find data/{site}-*/{path} -type f"));
+    Vec::from_iter(paths.lines().map(|path| directory.join(path))).into_iter().map(|path| fs::read(path).unwrap())
+}
+
+fn assert_chunks_are_compressed(directory: &Path) {
+    let has_frame = |segment: Vec<u8>| segment.array_windows().any(|bytes| *bytes == ZSTD_MAGIC);
+    assert!(read_node_files(directory, "austin", "chunks").any(has_frame), "no chunk is compressed");
+}
+
+/// A frame row has the kind 3, a summary after its length, and a zstd frame.
+fn has_frame_row(log: &[u8]) -> bool {
+    log.array_windows().enumerate().any(|(offset, &[kind, a, b, c, d])| {
+        let frame_offset = offset + 5 + u32::from_be_bytes([a, b, c, d]) as usize;
+        kind == 3 && log.get(frame_offset..).is_some_and(|frame| frame.starts_with(&ZSTD_MAGIC))
+    })
+}
+
+/// Whether the history family of a table lists the file of an installed run.
+fn has_installation(manifest: &[u8]) -> bool {
+    type RunIds = BTreeMap<(ShardId, u8), Vec<u64>>;
+    type DiscardedRanges = BTreeMap<ShardId, Vec<(Vec<u8>, Option<Vec<u8>>)>>;
+    type Installations = BTreeMap<u64, (u64, u64, u32, u64)>;
+    let body = &manifest[size_of::<u32>()..manifest.len() - size_of::<u32>()];
+    !decode::<(RunIds, DiscardedRanges, Installations)>(body).unwrap().2.is_empty()
+}
+
+/// The rows that all nodes have installed in runs since they started.
+fn count_installed_rows(directory: &Path) -> u64 {
+    let cluster = ClusterDirectory::load(directory).unwrap();
+    let sum_counters = run_with_router(&cluster, Identity::Administrator, async |router| {
+        let mut row_count = 0;
+        for (node, _) in cluster.get_config().list_nodes() {
+            let reply = router.network.call(node.into(), Service::Counters, Default::default(), TIMEOUT).await;
+            row_count += decode::<BTreeMap<String, u64>>(&reply.unwrap()).unwrap().get("rows.installed").unwrap_or(&0);
+        }
+        row_count
+    });
+    sum_counters.unwrap()
 }
 
 /// Everything is writable by all users, because any user may run the test.
@@ -223,6 +352,13 @@ fn write_objects(mount: &Path) {
     run_script(mount, &script);
     fs::write(mount.join("data/chunked"), generate_bytes(1, 1000).repeat(1500)).unwrap();
     run_script(mount, "echo overwritten | dd of=data/chunked bs=1 seek=100000 conv=notrunc status=none");
+    // Its chunk has compressed frames, and one that has grown by its compression.
+    let text = String::from_iter((0..9000).map(|index| format!("assign net_{} = 0;\n", index % 77)));
+    fs::write(mount.join("data/mixed"), [&generate_bytes(4, 66_001), text.as_bytes()].concat()).unwrap();
+    let script = "umask 0; pandofs fileset create limited; cd limited; mkdir nested
+                  echo own > own; seq 2000 > nested/other; ln nested/other link; chown 7 link
+                  pandofs fileset set . --quota-bytes 1M --quota-files 50; pandofs fileset set . --user 7 --quota-files 7";
+    run_script(mount, script);
     for (path, name, value) in [("data/inline", "user.owner", &b"layout\0\xff"[..]), ("data", "user.empty", b"")] {
         setxattr(mount.join(path), name, value, XattrFlags::CREATE).unwrap();
     }

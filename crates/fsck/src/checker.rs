@@ -167,6 +167,7 @@ impl SiteChecker {
                 decode::<(Inode, u64)>(value)?;
                 tables.succeeded_members.push(inode);
             }
+            RowKey::SearchAccess(inode) => tables.search_accesses.push((inode, decode(value)?)),
             RowKey::UnionScan(inode) => drop(tables.union_scans.insert((shard, inode))),
             RowKey::Split(inode) => tables.split_markers.entry(inode).or_default().push(shard),
             RowKey::Directory(inode) => self.add_directory(inode, decode(value)?),

@@ -1,6 +1,6 @@
 //! Checks the site-local rows that calls rely on instead of reading the records.
 
-use pandofs_crdt::{DirectoryState, Inode};
+use pandofs_crdt::{DirectoryState, Inode, SearchAccess};
 use pandofs_namespace::rows::{Counts, RowKey};
 use pandofs_protocol::{NameHash, ShardMap};
 use pandofs_runtime::{HashMap, HashSet};
@@ -26,6 +26,17 @@ pub fn check_derived_state(
     for directory in tables.headers.keys().chain(tables.split_markers.keys()) {
         if *directory != Inode::ROOT && !tables.directories.contains_key(directory) {
             report!(violations, WrongDerivedState, "directory {directory} has a header or split marker, but no record");
+        }
+    }
+    for &(directory, access) in &tables.search_accesses {
+        let home = tables
+            .headers
+            .get(&directory)
+            .into_iter()
+            .flatten()
+            .find(|each| each.0 == shards.get_home_shard(directory));
+        if home.is_none_or(|(_, header)| SearchAccess::from_register(&header.attributes.common.ownership) != access) {
+            report!(violations, WrongDerivedState, "directory {directory} has the outdated search access {access:?}");
         }
     }
     for member in tables.succeeded_members.iter().filter(|member| states.contains_key(member)) {

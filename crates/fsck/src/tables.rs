@@ -7,7 +7,7 @@ use std::collections::BTreeSet;
 use std::fmt;
 use std::hash::BuildHasher;
 
-use pandofs_crdt::{Collision, DirectoryRecord, FileKind, Inode, LinkId, Timestamp, Union};
+use pandofs_crdt::{Collision, DirectoryRecord, FileKind, Inode, LinkId, SearchAccess, Timestamp, Union};
 use pandofs_namespace::rows::{Counts, Header};
 use pandofs_runtime::HashMap;
 use pandofs_transport::ShardId;
@@ -34,6 +34,7 @@ pub struct Tables {
     pub union_scans: BTreeSet<(ShardId, Inode)>,
     /// Those with a `Successor` row.
     pub succeeded_members: Vec<Inode>,
+    pub search_accesses: Vec<(Inode, SearchAccess)>,
     pub split_markers: HashMap<Inode, Vec<ShardId>>,
     /// The conflict, access race, alias and inactive rows.
     pub index_rows: Pair<BTreeSet<RawRow>>,

@@ -32,43 +32,103 @@ pub(crate) fn lock_path_change(
     }
 }
 
-pub(crate) fn write_path_change(change: &PathChange, write: &mut impl FnMut(Write<&[u8]>)) {
-    let &PathChange { timestamp, directory, former_parent, .. } = change;
-    write(Write::Put { key: &RowKey::PathChange { timestamp, directory, former_parent }.encode_inline(), value: &[] });
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub(crate) struct PathChangeKey {
+    pub timestamp: Timestamp,
+    pub directory: Inode,
+    pub former_parent: Option<Inode>,
 }
 
-/// It has only the newest of one site's changes: an operation that has observed that one has observed the others.
-#[derive(Default)]
-pub(crate) struct PathChangeIndex {
-    changes: BTreeMap<(Inode, SiteId), Timestamp>,
-    /// By former parent and directory.
-    departures: BTreeMap<((Inode, Inode), SiteId), Timestamp>,
+impl PathChangeKey {
+    pub fn new(&PathChange { timestamp, directory, former_parent, .. }: &PathChange) -> Self {
+        Self { timestamp, directory, former_parent }
+    }
 }
 
-impl PathChangeIndex {
-    pub fn mirror_row(&mut self, key: &RowKey, is_present: bool) {
-        let &RowKey::PathChange { timestamp, directory, former_parent } = key else { return };
-        update_newest(&mut self.changes, directory, timestamp, is_present);
-        if let Some(parent) = former_parent {
-            update_newest(&mut self.departures, (parent, directory), timestamp, is_present);
+impl From<PathChangeKey> for PathChange {
+    fn from(PathChangeKey { timestamp, directory, former_parent }: PathChangeKey) -> Self {
+        Self { timestamp, directory, former_parent, context: None }
+    }
+}
+
+/// The value of a row: what the last [search](crate::merge) has found.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum CheckState {
+    /// No search has seen the change, so the directory can have gained a barrier.
+    Unchecked,
+    /// The former parent can exclude a user whom the parent admits.
+    Exposing,
+    Harmless,
+}
+
+impl CheckState {
+    pub fn from_result(is_exposing: bool) -> Self {
+        if is_exposing { Self::Exposing } else { Self::Harmless }
+    }
+
+    fn encode(self) -> &'static [u8] {
+        match self {
+            Self::Unchecked => &[],
+            Self::Exposing => &[1],
+            Self::Harmless => &[2],
         }
     }
 
-    /// The result does not tell departures from narrowings.
-    pub fn list_changes(&self, directory: Inode) -> impl Iterator<Item = PathChange> {
-        let range = self.changes.range((directory, SiteId(0))..=(directory, SiteId(u16::MAX)));
-        range.map(move |(_, &timestamp)| PathChange { directory, former_parent: None, timestamp, context: None })
+    fn decode(value: &[u8]) -> Self {
+        [Self::Harmless, Self::Exposing].into_iter().find(|each| each.encode() == value).unwrap_or(Self::Unchecked)
+    }
+}
+
+pub(crate) fn write_path_change(key: PathChangeKey, check_state: CheckState, write: &mut impl FnMut(Write<&[u8]>)) {
+    let PathChangeKey { timestamp, directory, former_parent } = key;
+    let key = RowKey::PathChange { timestamp, directory, former_parent }.encode_inline();
+    write(Write::Put { key: &key, value: check_state.encode() });
+}
+
+/// Of one site's changes with one directory and former parent, it lists only the newest: an operation that has observed that one has
+/// observed the others.
+#[derive(Default)]
+pub(crate) struct PathChangeIndex {
+    /// By directory and former parent.
+    changes: BTreeMap<((Inode, Option<Inode>), SiteId), Timestamp>,
+    /// By former parent and directory.
+    departures: BTreeMap<((Inode, Inode), SiteId), Timestamp>,
+    /// All rows that are not [`CheckState::Harmless`].
+    marked: BTreeMap<PathChangeKey, CheckState>,
+}
+
+impl PathChangeIndex {
+    pub fn mirror_row(&mut self, key: &RowKey, value: Option<&[u8]>) {
+        let &RowKey::PathChange { timestamp, directory, former_parent } = key else { return };
+        update_newest(&mut self.changes, (directory, former_parent), timestamp, value.is_some());
+        if let Some(parent) = former_parent {
+            update_newest(&mut self.departures, (parent, directory), timestamp, value.is_some());
+        }
+        let key = PathChangeKey { timestamp, directory, former_parent };
+        match value.map_or(CheckState::Harmless, CheckState::decode) {
+            CheckState::Harmless => self.marked.remove(&key),
+            check_state => self.marked.insert(key, check_state),
+        };
+    }
+
+    pub fn list_changes(&self, directory: Inode) -> impl Iterator<Item = PathChangeKey> {
+        let range = ((directory, None), SiteId(0))..=((directory, Some(Inode(u64::MAX))), SiteId(u16::MAX));
+        let changes = self.changes.range(range);
+        changes.map(|(&((directory, former_parent), _), &timestamp)| PathChangeKey {
+            timestamp,
+            directory,
+            former_parent,
+        })
     }
 
     /// The departures from `parent`, or with `None` all of them.
-    pub fn list_departures(&self, parent: Option<Inode>) -> impl Iterator<Item = PathChange> {
+    pub fn list_departures(&self, parent: Option<Inode>) -> impl Iterator<Item = PathChangeKey> {
         let (first, last) = (Inode(0), Inode(u64::MAX));
         let range = ((parent.unwrap_or(first), first), SiteId(0))..=((parent.unwrap_or(last), last), SiteId(u16::MAX));
-        self.departures.range(range).map(|(&((parent, directory), _), &timestamp)| PathChange {
+        self.departures.range(range).map(|(&((parent, directory), _), &timestamp)| PathChangeKey {
+            timestamp,
             directory,
             former_parent: Some(parent),
-            timestamp,
-            context: None,
         })
     }
 
@@ -79,6 +139,19 @@ impl PathChangeIndex {
 
     pub fn get_departure_count(&self) -> usize {
         self.departures.len()
+    }
+
+    /// The rows that are not [`CheckState::Harmless`].
+    pub fn list_marked(&self) -> impl Iterator<Item = (PathChangeKey, CheckState)> {
+        self.marked.iter().map(|(&key, &check_state)| (key, check_state))
+    }
+
+    pub fn get_marked_count(&self) -> usize {
+        self.marked.len()
+    }
+
+    pub fn get_check_state(&self, key: PathChangeKey) -> CheckState {
+        self.marked.get(&key).copied().unwrap_or(CheckState::Harmless)
     }
 }
 

@@ -20,18 +20,20 @@ use crate::application::get_written_value;
 use crate::collection::directory_index::DirectoryIndex;
 use crate::path_changes::PathChangeIndex;
 use crate::rows::{RowKey, decode_stored, ranges};
+use crate::search_access::SearchAccessIndex;
 
 /// A page of the table has this many times the rows that the event loop applies itself.
 const PAGE_FACTOR: usize = 16;
 const LOAD_POLL_INTERVAL: Duration = Duration::from_millis(10);
 const POISON_MESSAGE: &str = "a panic ends the process";
 
-/// The committed `Directory`, `Union` and `PathChange` rows.
+/// The committed `Directory`, `Union`, `PathChange` and `SearchAccess` rows.
 #[derive(Default)]
 pub(crate) struct JobTopology {
     pub topology: Topology,
     pub index: DirectoryIndex,
     pub path_changes: PathChangeIndex,
+    pub search_accesses: SearchAccessIndex,
     is_loaded: bool,
 }
 
@@ -45,7 +47,10 @@ impl JobTopology {
                 Some(RowKey::Union(member)) => {
                     self.topology.set_union(member, value.map(|value| Arc::new(decode_stored(value))));
                 }
-                Some(key) => self.path_changes.mirror_row(&key, value.is_some()),
+                Some(RowKey::SearchAccess(directory)) => {
+                    self.search_accesses.set_access(directory, value.map(decode_stored))
+                }
+                Some(key) => self.path_changes.mirror_row(&key, value),
                 None => {}
             }
         }
@@ -126,9 +131,12 @@ impl TopologyWorker {
         self.runtime.spawn(async move {
             let is_current = || Arc::ptr_eq(&worker.shared.borrow(), &shared);
             let limit = ScanLimit::with_row_count(PAGE_FACTOR * worker.max_inline_row_count);
-            for mut range in
-                [ranges::get_directory_range(), ranges::get_union_range(), ranges::get_path_change_range(u64::MAX)]
-            {
+            for mut range in [
+                ranges::get_directory_range(),
+                ranges::get_union_range(),
+                ranges::get_path_change_range(u64::MAX),
+                ranges::get_search_access_range(),
+            ] {
                 while is_current()
                     && let rows = table.scan(&range, limit)
                     && let Some((last_key, _)) = rows.last()

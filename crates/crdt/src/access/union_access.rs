@@ -109,6 +109,11 @@ impl AccessRegister {
         Some(current)
     }
 
+    /// Whether the value can depend on which other members the directory has.
+    pub(crate) fn depends_on_union(&self) -> bool {
+        self.list_valid_accesses().next().is_some()
+    }
+
     fn list_valid_accesses(&self) -> impl Iterator<Item = &(Timestamp, UnionAccess)> {
         self.union_accesses.iter().filter(|(_, each)| each.value.is_some())
     }

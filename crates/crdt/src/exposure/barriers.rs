@@ -7,31 +7,37 @@
 use std::collections::BTreeMap;
 
 use pandofs_runtime::HashMap;
+use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
 use super::Relocation;
 use crate::access::ROOT_UID;
 use crate::{Inode, Ownership, RestrictionScope, Restrictions};
 
-#[derive(Clone, Copy, PartialEq, Eq)]
-struct Barrier {
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Barrier {
     uid: u32,
     gid: u32,
     admits_group: bool,
     admits_others: bool,
 }
 
-type Barriers = SmallVec<[Barrier; 2]>;
+pub(super) type Barriers = SmallVec<[Barrier; 2]>;
 
 impl Barrier {
     /// `None` if everybody can search a directory with this ownership.
-    fn from_ownership(Ownership { uid, gid, mode }: Ownership) -> Option<Self> {
+    pub(super) fn from_ownership(Ownership { uid, gid, mode }: Ownership) -> Option<Self> {
         let (admits_group, admits_others) = (mode & 0o010 != 0, mode & 0o001 != 0);
         (!admits_group || !admits_others).then_some(Self { uid, gid, admits_group, admits_others })
     }
 
+    /// An owner counts as a member of the group. The result implies the same barriers, and no further one implies it.
+    pub(super) fn remove_redundant_owner(self) -> Self {
+        Self { uid: if self.admits_group { u32::MAX } else { self.uid }, ..self }
+    }
+
     /// Whether everybody who passes this barrier also passes `other`.
-    fn implies_barrier(self, other: Self) -> bool {
+    pub(super) fn implies_barrier(self, other: Self) -> bool {
         let is_group_admitted = self.gid == other.gid && other.admits_group;
         (self.uid == other.uid || self.uid == ROOT_UID || is_group_admitted)
             && (!self.admits_group || is_group_admitted)

@@ -3,9 +3,11 @@
 //! No record sees both calls: one changes an ancestor, and the other moves a descendant. The site that changed the ancestor has
 //! still shown the descendant below it, and can have written there.
 
+use std::cmp::{self, Reverse};
 use std::collections::BTreeMap;
 
 use pandofs_runtime::{HashMap, HashSet};
+use pandofs_types::SiteId;
 use serde::{Deserialize, Serialize};
 use smallvec::smallvec;
 
@@ -43,12 +45,13 @@ impl PathChange {
         })
     }
 
-    /// False if both were committed, because an earlier merge has compared them.
-    fn is_new_race(&self, other: &Self) -> bool {
-        let has_observed = |left: &Self, right: &Self| {
-            left.context.as_ref().is_some_and(|context| context.has_observed(left.timestamp, right.timestamp))
-        };
-        (self.context.is_some() || other.context.is_some()) && !has_observed(self, other) && !has_observed(other, self)
+    fn has_observed(&self, other: &Self) -> bool {
+        self.context.as_ref().is_some_and(|context| context.has_observed(self.timestamp, other.timestamp))
+    }
+
+    /// Whether `self` is older than `other`, or both were committed, so that an earlier merge has compared them.
+    fn is_settled_with(&self, other: &Self) -> bool {
+        self.context.is_none() && other.context.is_none() || other.has_observed(self)
     }
 }
 
@@ -72,18 +75,34 @@ impl DepartureGraph {
         for (index, (departure, _)) in self.departures.iter().enumerate() {
             departure.former_parent.iter().for_each(|&parent| departure_indexes.entry(parent).or_default().push(index));
         }
-        let (mut relocations, mut visited) = (BTreeMap::new(), HashSet::default());
-        for change in &self.changes {
-            let mut pending = vec![change.directory];
-            visited.clear();
-            while let Some(directory) = pending.pop() {
-                if !visited.insert(directory) {
-                    continue;
+        let mut changes = Vec::from_iter(&self.changes);
+        let get_group = |change: &PathChange| (change.timestamp.origin, change.context.is_some());
+        changes.sort_by_key(|change| (get_group(change), Reverse(change.timestamp)));
+        let mut relocations = BTreeMap::new();
+        for changes in changes.chunk_by(|left, right| get_group(left) == get_group(right)) {
+            // An older change of the same site finds nothing new where a newer one has been, unless it races a departure that the
+            // newer one has observed. `observed` has the newest of those departures for each site.
+            let (mut visited, mut observed) = (HashSet::default(), BTreeMap::<SiteId, &PathChange>::new());
+            for change in changes {
+                if !observed.values().all(|departure| change.has_observed(departure)) {
+                    (visited, observed) = Default::default();
                 }
-                pending.extend(self.dependents.get(&directory).into_iter().flatten());
-                for &index in departure_indexes.get(&directory).into_iter().flatten() {
-                    let (departure, target) = &self.departures[index];
-                    if change.is_new_race(departure) {
+                let mut pending = vec![change.directory];
+                while let Some(directory) = pending.pop() {
+                    if !visited.insert(directory) {
+                        continue;
+                    }
+                    pending.extend(self.dependents.get(&directory).into_iter().flatten());
+                    for &index in departure_indexes.get(&directory).into_iter().flatten() {
+                        let (departure, target) = &self.departures[index];
+                        if change.is_settled_with(departure) {
+                            continue;
+                        }
+                        if change.has_observed(departure) {
+                            let newest = observed.entry(departure.timestamp.origin).or_insert(departure);
+                            *newest = cmp::max_by_key(*newest, departure, |each| each.timestamp);
+                            continue;
+                        }
                         pending.push(departure.directory);
                         let create_relocation = || Relocation {
                             inode: departure.directory,

@@ -10,12 +10,14 @@
 //!
 //! The result of step 2 depends on when a site merges the race. Sites converge nevertheless, because each gets the restrictions of all.
 
+mod barrier_sets;
 mod barriers;
 mod context;
 mod departures;
 mod relocation;
 
-pub use self::barriers::{compute_restrictions, is_narrowing};
+pub use self::barrier_sets::{BarrierSetId, BarrierSets, SearchAccess};
+pub use self::barriers::{Barrier, compute_restrictions, is_narrowing};
 pub use self::context::OperationContext;
 pub use self::departures::{DepartureGraph, PathChange};
 pub use self::relocation::{Parents, Relocation};

@@ -18,6 +18,7 @@ use super::DIRECTORY_GRACE_GENERATIONS;
 use crate::application::{NodeState, get_written_value};
 use crate::locks::{get_directory_lock, get_header_lock};
 use crate::rows::{Counts, RowKey, decode_stored};
+use crate::search_access::write_search_access;
 use crate::topology_worker::{CommitLog, JobTopology};
 use crate::writes::{write_counts, write_directory};
 
@@ -130,6 +131,7 @@ impl Collection {
             }
             probe!("namespace.directory_purged");
             step.write(Write::Delete { key: RowKey::Directory(inode).encode_inline() });
+            write_search_access(inode, None, &mut |write| step.write(write));
             counts.tombstone_count -= 1;
             let home = state.shards.get_home_shard(inode).0;
             let mut shards = home..=home;

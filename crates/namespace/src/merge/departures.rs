@@ -1,57 +1,67 @@
 //! Step 1 on the topology shard: finds the races between the [`PathChange`]s of a cut and those of other directories.
 //!
-//! A departure of the cut can race a change above its former parent, and a change of the cut can race a committed departure below
-//! its directory. A computation walks both ways, and the merge then takes the shared path change lock of each visited directory. The search
-//! continues from those that a local call has changed meanwhile, until it needs no further lock. So a local change there either precedes
-//! the end of the search, which has its row, or follows the merge, and acts on the merged tree.
+//! A race matters only for a departure that is *exposing*: in the merged tree, its former parent can exclude a user whom its parent
+//! admits. The [search accesses](crate::search_access) tell that, so races are searched only above these *candidates*:
+//!
+//! - the exposing departures of the cut, and the stored ones whose [`CheckState`] says so;
+//! - all departures below a directory that has gained a barrier since the previous search, or that this merge can restrict.
+//!
+//! The merge takes the shared path change lock of each directory above a departure of the cut, and of those that it walks down to. The
+//! search continues from those that a local call has changed meanwhile, until it needs no further lock. So a local change there either
+//! precedes the end of the search, which has its row, or follows the merge, and acts on the merged tree. A local departure elsewhere
+//! removes only barriers that its call could see.
 
-use std::{iter, mem};
+use std::{mem, slice};
 
 use pandofs_crdt::{
-    DepartureGraph, Inode, PREFETCH_COUNT, PathChange, Relocation, Timestamp, Topology, list_newest_timestamps,
+    DepartureGraph, Inode, PREFETCH_COUNT, PathChange, Relocation, SearchAccess, Timestamp, UnionChange,
+    list_newest_timestamps,
 };
-use pandofs_runtime::{HashMap, HashSet, probe};
-use pandofs_store::{JobAborted, JobStep, LockId, LockMode, LockSet, VersionVector, Write, WriteBatch};
+use pandofs_runtime::{HashMap, HashSet, count, probe};
+use pandofs_store::{JobAborted, JobStep, LockId, LockMode, LockSet, VersionVector, WriteBatch};
 use pandofs_transport::SiteId;
 
+use super::merged_tree::MergedTree;
 use super::topology::Draft;
 use crate::application::NodeState;
 use crate::locks::{DEPARTURE_LOCK, get_path_change_lock};
-use crate::path_changes::write_path_change;
-use crate::rows::RowKey;
+use crate::path_changes::{CheckState, PathChangeKey, write_path_change};
+use crate::search_access::write_search_access;
 use crate::topology_worker::JobTopology;
 
 /// The unit of [`crate::NamespaceOptions::max_inline_regrouping_count`].
 const CHANGES_PER_VISIT_LIMIT: usize = 1024;
 
-/// Stores the changes of the cut, and returns the relocations by their races. `narrowings` are those of the data shards.
+#[derive(Default)]
+pub(super) struct Findings {
+    /// Those of directories that can need a restriction.
+    pub relocations: Vec<Relocation>,
+    /// The directories whose `SearchAccess` row the search has lacked.
+    pub missing_accesses: Vec<Inode>,
+    compared_count: usize,
+}
+
+/// Stores the changes of the cut. `narrowings` and `accesses` are those of the data shards. An access is that of the cut's operations alone.
 pub(super) async fn find_relocations(
     state: &NodeState,
     step: &mut JobStep,
     draft: &mut Draft,
     narrowings: Vec<PathChange>,
-) -> Result<Vec<Relocation>, JobAborted> {
+    accesses: Vec<(Inode, SearchAccess)>,
+) -> Result<Findings, JobAborted> {
     let mut changes = mem::take(&mut draft.races.path_changes);
     changes.extend(narrowings);
-    if changes.is_empty() && draft.list_relocations().next().is_none() {
-        return Ok(Vec::new());
+    if changes.is_empty() && accesses.is_empty() && draft.is_empty() && draft.list_relocations().next().is_none() {
+        return Ok(Findings::default());
     }
     let (sites, max_inline_count) = (state.list_sites(), state.get_max_inline_regrouping_count());
     let mut search = Search { draft: mem::take(draft), changes, max_inline_count, ..Search::default() };
-    search = step.run_computation(move || search.add_starts(sites)).await?;
-    let commits = state.topology_worker.record_commits();
+    search = step.run_computation(move || search.add_cut(sites, accesses)).await?;
     loop {
-        let transactions = commits.take_transactions();
-        if !search.has_pending_directories() && transactions.is_empty() {
-            break;
-        }
-        let continue_search = move |copy: &mut JobTopology| {
-            transactions.iter().for_each(|writes| search.add_local_changes(writes));
-            (search.visit_directories(copy), search)
-        };
+        let continue_search = move |copy: &mut JobTopology| (search.visit_directories(copy), search);
         let locks;
         (locks, search) = state.topology_worker.run_computation(step, continue_search).await?;
-        if search.has_pending_directories() {
+        if !search.is_started || !search.downward.pending.is_empty() {
             step.offload_computations()?;
             search.max_inline_count = usize::MAX;
         } else if locks.get_count() == 0 {
@@ -59,34 +69,57 @@ pub(super) async fn find_relocations(
         }
         step.lock_set(locks).await?;
     }
-    let (relocations, writes);
-    (*draft, relocations, writes) =
-        state.topology_worker.run_computation(step, |copy| search.finish(&copy.topology)).await?;
+    // The directories above a candidate can be any number.
+    if !search.candidates.is_empty() {
+        step.offload_computations()?;
+    }
+    let (findings, writes);
+    (*draft, findings, writes) = state.topology_worker.run_computation(step, |copy| search.finish(copy)).await?;
+    count!("merges.compared_departures", findings.compared_count);
     step.write_all(writes);
-    Ok(relocations)
+    Ok(findings)
 }
 
 #[derive(Default)]
 struct Search {
     draft: Draft,
-    /// Those of the cut.
+    tree: MergedTree,
+    /// Those of the cut, sorted by directory.
     changes: Vec<PathChange>,
+    /// By directory. Only the downward walk needs them.
+    descendants: Option<HashMap<Inode, Descendants>>,
     /// For each site, the time through which all `changes` have observed its operations.
     observed: VersionVector,
-    /// The sources of the relocations of each directory.
-    former_parents: HashMap<Inode, Vec<Inode>>,
-    /// Those of the cut, and the committed ones that can have raced one of `changes`.
-    departures: Vec<PathChange>,
-    graph: DepartureGraph,
+    is_started: bool,
+    candidates: HashSet<Candidate>,
+    /// The stored rows that were [`CheckState::Unchecked`].
+    checked: HashSet<PathChangeKey>,
     downward: Walk,
-    upward: Walk,
     /// The downward walk is replaced by a check of all departures once it has visited this many more directories than there are.
     extra_visit_count: usize,
     has_all_departures: bool,
+    /// The directories that are locked together with their ancestors.
+    upward: HashSet<Inode>,
     locked: HashSet<Inode>,
     new_locks: Vec<(LockId, LockMode)>,
+    writes: WriteBatch,
     /// A computation stops after this many visits, because it can be running on the event loop.
     max_inline_count: usize,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+enum Candidate {
+    /// An index into [`Search::changes`].
+    Merged(usize),
+    Stored(PathChangeKey),
+}
+
+/// What the cut adds below a directory.
+#[derive(Default)]
+struct Descendants {
+    children: Vec<Inode>,
+    /// Indexes into [`Search::changes`].
+    departures: Vec<usize>,
 }
 
 #[derive(Default)]
@@ -109,56 +142,158 @@ impl Walk {
 }
 
 impl Search {
-    fn add_starts(mut self, sites: impl Iterator<Item = SiteId>) -> Self {
+    fn add_cut(mut self, sites: impl Iterator<Item = SiteId>, accesses: Vec<(Inode, SearchAccess)>) -> Self {
         let compute_time = |site| {
             let remote = self.changes.iter().filter(|change| change.timestamp.origin != site);
             remote.filter_map(|change| Some(change.context.as_ref()?.merged.get(site))).min().unwrap_or(u64::MAX)
         };
         self.observed = sites.map(|site| (site, compute_time(site))).collect();
-        self.upward.reached.insert(Inode::ROOT);
-        for change in &self.changes {
-            self.downward.add_directory(change.directory);
-            change.former_parent.into_iter().for_each(|parent| self.upward.add_directory(parent));
+        self.changes.sort_by_key(|change| change.directory);
+        self.tree = MergedTree::new(&self.draft);
+        for (directory, access) in accesses {
+            let access = self.draft.is_new(directory).then_some(access);
+            self.tree.set_access(directory, access);
+            write_search_access(directory, access, &mut |write| self.writes.push(write));
+            if access.is_none() {
+                self.lock_directory(directory);
+                self.downward.add_directory(directory);
+            }
         }
-        for Relocation { inode, sources, .. } in self.draft.list_relocations() {
-            self.downward.add_directory(*inode);
-            sources.iter().for_each(|&source| self.upward.add_directory(source));
-            self.former_parents.entry(*inode).or_default().extend(sources);
-        }
-        self.departures = self.changes.iter().filter(|change| change.former_parent.is_some()).cloned().collect();
-        self.extra_visit_count = self.max_inline_count + self.downward.pending.len();
+        self.extra_visit_count = self.max_inline_count + self.changes.len();
         self.max_inline_count *= 1 + self.changes.len() / CHANGES_PER_VISIT_LIMIT;
         self
     }
 
-    fn has_pending_directories(&self) -> bool {
-        !self.downward.pending.is_empty() || !self.upward.pending.is_empty()
+    /// Returns the locks that the job needs and has not been given before.
+    fn visit_directories(&mut self, copy: &JobTopology) -> LockSet {
+        if self.is_started {
+            self.add_local_changes(copy);
+        } else if copy.path_changes.get_marked_count() <= self.max_inline_count {
+            self.add_starts(copy);
+        } else {
+            return LockSet::default();
+        }
+        let mut remaining_count = self.max_inline_count;
+        let visit_limit = self.extra_visit_count + copy.path_changes.get_departure_count();
+        while !self.downward.pending.is_empty() && remaining_count > 0 {
+            let level = self.downward.take_level(remaining_count);
+            remaining_count -= level.len();
+            for directories in level.chunks(PREFETCH_COUNT) {
+                copy.topology.prefetch_children(directories);
+                directories.iter().for_each(|&directory| self.visit_children(copy, directory, visit_limit));
+            }
+        }
+        for directory in Vec::from_iter(self.tree.list_missing_accesses()) {
+            self.lock_directory(directory);
+        }
+        mem::take(&mut self.new_locks).into_iter().collect()
     }
 
-    /// `writes` are those of a transaction that the search can have missed.
-    fn add_local_changes(&mut self, writes: &WriteBatch) {
-        for write in writes.iter() {
-            if let Write::Put { key, .. } = write
-                && let Some(RowKey::PathChange { timestamp, directory, former_parent }) = RowKey::decode(key)
-            {
-                if former_parent
-                    .is_some_and(|parent| self.has_all_departures || self.downward.reached.contains(&parent))
-                {
-                    self.add_departure(PathChange { directory, former_parent, timestamp, context: None });
-                }
-                self.upward.pending.extend(self.upward.reached.get(&directory));
+    fn add_starts(&mut self, copy: &JobTopology) {
+        self.is_started = true;
+        let draft = mem::take(&mut self.draft);
+        let changes_access = |change: &&UnionChange| {
+            let members = change.after.as_ref().map_or(slice::from_ref(&change.inode), |union| &union.members);
+            let before = self.tree.combine_members(copy, copy.topology.get_members(&change.inode));
+            before == SearchAccess::Unknown || before != self.tree.combine_members(copy, members)
+        };
+        for change in Vec::from_iter(draft.get_effects().unions.iter().filter(changes_access)) {
+            self.tree.set_access(change.inode, Some(SearchAccess::Unknown));
+            self.downward.add_directory(change.inode);
+        }
+        for (directory, parent) in draft.list_merged_parents() {
+            let previous = copy.topology.get_parent(directory).filter(|&previous| previous != parent);
+            if previous.is_some_and(|previous| self.tree.can_exclude_more(copy, parent, previous)) {
+                self.downward.add_directory(directory);
+            }
+        }
+        for relocation in draft.list_relocations() {
+            relocation.sources.iter().for_each(|&source| self.lock_ancestors(copy, source));
+            if self.is_relocation_exposing(copy, relocation) {
+                self.downward.add_directory(relocation.inode);
+            }
+        }
+        self.draft = draft;
+        for index in 0..self.changes.len() {
+            let key = PathChangeKey::new(&self.changes[index]);
+            key.former_parent.into_iter().for_each(|parent| self.lock_ancestors(copy, parent));
+            if self.is_exposing(copy, key) {
+                self.add_candidate(Candidate::Merged(index));
+            }
+        }
+        for (key, check_state) in copy.path_changes.list_marked() {
+            match check_state {
+                CheckState::Unchecked => _ = self.check_stored_change(copy, key),
+                _ if self.is_unobserved(key) => self.add_candidate(Candidate::Stored(key)),
+                _ => {}
             }
         }
     }
 
-    /// Ignores a committed `departure` that all changes of the cut have observed.
-    fn add_departure(&mut self, departure: PathChange) {
-        if departure.timestamp.time > self.observed.get(departure.timestamp.origin) {
-            if !self.has_all_departures {
-                self.downward.add_directory(departure.directory);
+    /// Checks the rows that have committed since the last computation, if they concern a directory that the search has passed.
+    fn add_local_changes(&mut self, copy: &JobTopology) {
+        for (key, check_state) in copy.path_changes.list_marked() {
+            if check_state != CheckState::Unchecked || self.checked.contains(&key) {
+                continue;
             }
-            departure.former_parent.into_iter().for_each(|parent| self.upward.add_directory(parent));
-            self.departures.push(departure);
+            let is_reached = |parent| self.has_all_departures || self.downward.reached.contains(&parent);
+            let (has_left_walk, is_above) =
+                (key.former_parent.is_some_and(is_reached), self.upward.remove(&key.directory));
+            if has_left_walk {
+                self.add_candidate(Candidate::Stored(key));
+            }
+            if is_above {
+                self.lock_ancestors(copy, key.directory);
+            }
+            if (has_left_walk || is_above) && self.check_stored_change(copy, key) {
+                self.tree.clear_cache();
+            }
+        }
+    }
+
+    /// Returns whether the directory can have gained a barrier.
+    fn check_stored_change(&mut self, copy: &JobTopology, key: PathChangeKey) -> bool {
+        self.checked.insert(key);
+        let parents = self.tree.get_parent(copy, key.directory).zip(key.former_parent);
+        let has_gained = parents.is_none_or(|(parent, former)| self.tree.can_exclude_more(copy, parent, former));
+        if has_gained {
+            self.downward.add_directory(key.directory);
+        }
+        if self.is_exposing(copy, key) {
+            self.add_candidate(Candidate::Stored(key));
+        }
+        has_gained
+    }
+
+    fn is_exposing(&mut self, copy: &JobTopology, key: PathChangeKey) -> bool {
+        let parents = key.former_parent.and_then(|source| Some((source, self.tree.get_parent(copy, key.directory)?)));
+        parents.is_some_and(|(source, target)| self.tree.can_exclude_more(copy, source, target))
+    }
+
+    fn is_relocation_exposing(&mut self, copy: &JobTopology, relocation: &Relocation) -> bool {
+        relocation.sources.iter().all(|&source| self.tree.can_exclude_more(copy, source, relocation.target))
+    }
+
+    /// Whether the stored departure can have raced a change of the cut.
+    fn is_unobserved(&self, key: PathChangeKey) -> bool {
+        key.timestamp.time > self.observed.get(key.timestamp.origin)
+    }
+
+    fn get_key(&self, candidate: Candidate) -> PathChangeKey {
+        match candidate {
+            Candidate::Merged(index) => PathChangeKey::new(&self.changes[index]),
+            Candidate::Stored(key) => key,
+        }
+    }
+
+    fn can_race(&self, candidate: Candidate) -> bool {
+        !matches!(candidate, Candidate::Stored(key) if !self.is_unobserved(key))
+    }
+
+    /// A race passes on to the departures below its directory, and can make that a barrier.
+    fn add_candidate(&mut self, candidate: Candidate) {
+        if self.candidates.insert(candidate) && self.can_race(candidate) && !self.has_all_departures {
+            self.downward.add_directory(self.get_key(candidate).directory);
         }
     }
 
@@ -167,26 +302,17 @@ impl Search {
             .extend(self.locked.insert(directory).then(|| (get_path_change_lock(directory), LockMode::Shared)));
     }
 
-    /// Returns the locks that the job needs and has not been given before.
-    fn visit_directories(&mut self, copy: &JobTopology) -> LockSet {
-        let mut remaining_count = self.max_inline_count;
-        let visit_limit = self.extra_visit_count + copy.path_changes.get_departure_count();
-        while self.has_pending_directories() && remaining_count > 0 {
-            let is_downward = !self.downward.pending.is_empty();
-            let level = if is_downward { &mut self.downward } else { &mut self.upward }.take_level(remaining_count);
-            remaining_count -= level.len();
-            for directories in level.chunks(PREFETCH_COUNT) {
-                copy.topology.prefetch_children(directories);
-                for &directory in directories {
-                    if is_downward {
-                        self.visit_children(copy, directory, visit_limit)
-                    } else {
-                        self.visit_parents(copy, directory)
-                    }
-                }
+    /// Includes `start`, and the other members of each union.
+    fn lock_ancestors(&mut self, copy: &JobTopology, start: Inode) {
+        let (mut next, mut members) = (Some(start), Vec::new());
+        while let Some(directory) = next.or_else(|| members.pop()) {
+            next = None;
+            if directory != Inode::ROOT && self.upward.insert(directory) {
+                self.lock_directory(directory);
+                members.extend(copy.topology.get_members(&directory).iter().filter(|&&member| member != directory));
+                next = self.tree.get_parent(copy, directory);
             }
         }
-        mem::take(&mut self.new_locks).into_iter().collect()
     }
 
     fn visit_children(&mut self, copy: &JobTopology, directory: Inode, visit_limit: usize) {
@@ -200,63 +326,156 @@ impl Search {
             self.downward.add_directory(related);
             self.lock_directory(related);
             if self.downward.reached.len() >= visit_limit {
-                probe!("namespace.all_departures_checked");
-                self.has_all_departures = true;
-                self.downward.pending.clear();
-                self.new_locks.push((DEPARTURE_LOCK, LockMode::Exclusive));
-                return path_changes.list_departures(None).for_each(|departure| self.add_departure(departure));
+                return self.add_all_departures(copy);
             }
         }
-        path_changes.list_departures(Some(directory)).for_each(|departure| self.add_departure(departure));
+        path_changes.list_departures(Some(directory)).for_each(|key| self.add_candidate(Candidate::Stored(key)));
+        let descendants = self.descendants.get_or_insert_with(|| index_descendants(&self.draft, &self.changes));
+        let Descendants { children, departures } = descendants.remove(&directory).unwrap_or_default();
+        for child in children {
+            self.downward.add_directory(child);
+            self.lock_directory(child);
+        }
+        departures.into_iter().for_each(|index| self.add_candidate(Candidate::Merged(index)));
     }
 
-    fn visit_parents(&mut self, JobTopology { topology, path_changes, .. }: &JobTopology, directory: Inode) {
-        self.lock_directory(directory);
-        let members = topology.get_members(&directory).iter().filter(|&&member| member != directory);
-        let others = members.chain(self.former_parents.get(&directory).into_iter().flatten()).copied();
-        for above in others.chain(self.draft.get_merged_parent(topology, directory)) {
-            self.graph.dependents.entry(above).or_default().push(directory);
-            self.upward.add_directory(above);
-        }
-        self.graph.changes.extend(path_changes.list_changes(directory));
+    fn add_all_departures(&mut self, copy: &JobTopology) {
+        probe!("namespace.all_departures_checked");
+        self.has_all_departures = true;
+        self.downward.pending.clear();
+        self.new_locks.push((DEPARTURE_LOCK, LockMode::Exclusive));
+        let merged = (0..self.changes.len()).filter(|&index| self.changes[index].former_parent.is_some());
+        self.candidates.extend(merged.map(Candidate::Merged));
+        self.candidates.extend(copy.path_changes.list_departures(None).map(Candidate::Stored));
     }
 
-    /// Returns the draft, the relocations, and the rows of the changes.
-    fn finish(self, topology: &Topology) -> (Draft, Vec<Relocation>, WriteBatch) {
-        let Self { draft, changes, departures, mut graph, upward, .. } = self;
-        graph.changes.extend(changes.iter().filter(|change| upward.reached.contains(&change.directory)).cloned());
-        for departure in departures {
-            let target = draft.get_merged_parent(topology, departure.directory);
-            graph.departures.extend(target.map(|target| (departure, target)));
+    fn finish(mut self, copy: &JobTopology) -> (Draft, Findings, WriteBatch) {
+        let mut relocations = Vec::from_iter(self.draft.list_relocations().cloned());
+        let racing = Vec::from_iter(self.candidates.iter().copied().filter(|&candidate| self.can_race(candidate)));
+        let is_relevant = racing.iter().any(|&candidate| self.is_exposing(copy, self.get_key(candidate)))
+            || relocations.iter().any(|relocation| self.is_relocation_exposing(copy, relocation));
+        let graph = self.create_graph(copy, if is_relevant { &racing } else { &[] });
+        relocations.extend(graph.list_relocations());
+        let relocations = self.select_exposing(copy, relocations);
+        self.write_changes(copy);
+        let missing = self.tree.list_missing_accesses().filter(|directory| self.locked.contains(directory));
+        let findings =
+            Findings { relocations, missing_accesses: missing.collect(), compared_count: graph.departures.len() };
+        (self.draft, findings, self.writes)
+    }
+
+    /// The directories above `candidates`, also by way of the former parents of those, and their changes.
+    fn create_graph(&self, copy: &JobTopology, candidates: &[Candidate]) -> DepartureGraph {
+        let (mut graph, mut walk, mut added) = (DepartureGraph::default(), Walk::default(), HashSet::default());
+        let mut add_departure = |candidate, graph: &mut DepartureGraph, walk: &mut Walk| {
+            let key = self.get_key(candidate);
+            if let Some(source) = key.former_parent.filter(|_| self.can_race(candidate) && added.insert(candidate)) {
+                walk.add_directory(source);
+                let target = self.tree.get_parent(copy, key.directory);
+                graph.departures.extend(target.map(|target| (self.get_change(candidate), target)));
+            }
+        };
+        walk.reached.insert(Inode::ROOT);
+        candidates.iter().for_each(|&candidate| add_departure(candidate, &mut graph, &mut walk));
+        let mut sources: HashMap<Inode, Vec<Inode>> = HashMap::default();
+        for relocation in self.draft.list_relocations().take_while(|_| !candidates.is_empty()) {
+            sources.entry(relocation.inode).or_default().extend(&relocation.sources);
         }
-        let mut writes = WriteBatch::default();
-        for change in changes.iter().chain(&list_race_departures(topology, &draft, &graph.changes)) {
-            write_path_change(change, &mut |write| writes.push(write));
+        while let Some(directory) = walk.pending.pop() {
+            let members = copy.topology.get_members(&directory).iter().filter(|&&member| member != directory);
+            let others = members.chain(sources.get(&directory).into_iter().flatten()).copied();
+            for above in others.chain(self.tree.get_parent(copy, directory)) {
+                graph.dependents.entry(above).or_default().push(directory);
+                walk.add_directory(above);
+            }
+            for candidate in self.list_changes(copy, directory) {
+                graph.changes.push(self.get_change(candidate));
+                add_departure(candidate, &mut graph, &mut walk);
+            }
         }
-        (draft, graph.list_relocations(), writes)
+        graph
+    }
+
+    fn get_change(&self, candidate: Candidate) -> PathChange {
+        match candidate {
+            Candidate::Merged(index) => self.changes[index].clone(),
+            Candidate::Stored(key) => key.into(),
+        }
+    }
+
+    fn list_changes(&self, copy: &JobTopology, directory: Inode) -> impl Iterator<Item = Candidate> {
+        let start = self.changes.partition_point(|change| change.directory < directory);
+        let indexes = (start..self.changes.len()).take_while(move |&index| self.changes[index].directory == directory);
+        indexes.map(Candidate::Merged).chain(copy.path_changes.list_changes(directory).map(Candidate::Stored))
+    }
+
+    /// A directory that the merge can restrict counts as a barrier for the other `relocations`.
+    fn select_exposing(&mut self, copy: &JobTopology, mut relocations: Vec<Relocation>) -> Vec<Relocation> {
+        let mut selected = Vec::new();
+        loop {
+            let (start, mut has_changed) = (selected.len(), false);
+            selected.extend(relocations.extract_if(.., |relocation| self.is_relocation_exposing(copy, relocation)));
+            for relocation in &selected[start..] {
+                has_changed |= self.tree.set_access(relocation.inode, Some(SearchAccess::Unknown));
+            }
+            if !has_changed {
+                return selected;
+            }
+            self.tree.clear_cache();
+        }
+    }
+
+    /// Writes the rows of the cut's changes, and those stored ones whose state has changed.
+    fn write_changes(&mut self, copy: &JobTopology) {
+        for index in 0..self.changes.len() {
+            let key = PathChangeKey::new(&self.changes[index]);
+            let is_exposing = self.candidates.contains(&Candidate::Merged(index)) && self.is_exposing(copy, key);
+            write_path_change(key, CheckState::from_result(is_exposing), &mut |write| self.writes.push(write));
+        }
+        for key in self.list_race_departures(copy) {
+            let check_state = CheckState::from_result(self.is_exposing(copy, key));
+            write_path_change(key, check_state, &mut |write| self.writes.push(write));
+        }
+        let stored = self.candidates.iter().filter_map(|&candidate| match candidate {
+            Candidate::Stored(key) => Some(key).filter(|key| !self.checked.contains(key)),
+            Candidate::Merged(_) => None,
+        });
+        for key in Vec::from_iter(stored.chain(self.checked.iter().copied())) {
+            let (previous, check_state) =
+                (copy.path_changes.get_check_state(key), CheckState::from_result(self.is_exposing(copy, key)));
+            // Only `check_stored_change` looks below the directory.
+            if previous != check_state && (previous != CheckState::Unchecked || self.checked.contains(&key)) {
+                write_path_change(key, check_state, &mut |write| self.writes.push(write));
+            }
+        }
+    }
+
+    /// A site shows a directory in the parent of a lost move until it has the winning one, and in that of an undone move until it
+    /// has the other moves of the cycle. A later change of that parent can race those.
+    fn list_race_departures(&self, copy: &JobTopology) -> Vec<PathChangeKey> {
+        let create_departure = |relocation: &Relocation, timestamp: Timestamp| PathChangeKey {
+            directory: relocation.inode,
+            former_parent: Some(relocation.sources[0]),
+            timestamp,
+        };
+        let mut departures =
+            Vec::from_iter(self.draft.races.lost_moves.iter().map(|lost| create_departure(lost, lost.causes[1])));
+        for relocation in self.draft.get_cycle_relocations() {
+            let ancestors = self.tree.list_ancestors(copy, relocation.sources[0]);
+            let members = ancestors.take_while(|&ancestor| ancestor != relocation.inode);
+            let changes = members.flat_map(|member| self.list_changes(copy, member));
+            let newest = list_newest_timestamps(changes.map(|change| self.get_key(change).timestamp));
+            departures.extend(newest.into_iter().map(|timestamp| create_departure(relocation, timestamp)));
+        }
+        departures
     }
 }
 
-/// A site shows a directory in the parent of a lost move until it has the winning one, and in that of an undone move until it
-/// has the other moves of the cycle. A later change of that parent can race those. `changes` include all above such parents.
-fn list_race_departures(topology: &Topology, draft: &Draft, changes: &[PathChange]) -> Vec<PathChange> {
-    let create_departure = |relocation: &Relocation, timestamp| PathChange {
-        directory: relocation.inode,
-        former_parent: Some(relocation.sources[0]),
-        timestamp,
-        context: None,
-    };
-    let mut departures =
-        Vec::from_iter(draft.races.lost_moves.iter().map(|lost| create_departure(lost, lost.causes[1])));
-    let mut timestamps: HashMap<Inode, Vec<Timestamp>> = HashMap::default();
-    for change in changes.iter().take_while(|_| !draft.get_cycle_relocations().is_empty()) {
-        timestamps.entry(change.directory).or_default().push(change.timestamp);
+fn index_descendants(draft: &Draft, changes: &[PathChange]) -> HashMap<Inode, Descendants> {
+    let mut descendants = HashMap::<_, Descendants>::default();
+    draft.list_merged_parents().for_each(|(child, parent)| descendants.entry(parent).or_default().children.push(child));
+    for (index, change) in changes.iter().enumerate() {
+        change.former_parent.iter().for_each(|&parent| descendants.entry(parent).or_default().departures.push(index));
     }
-    for relocation in draft.get_cycle_relocations() {
-        let ancestors = iter::successors(Some(relocation.sources[0]), |&each| draft.get_merged_parent(topology, each));
-        let members = ancestors.take_while(|&ancestor| ancestor != relocation.inode);
-        let newest = list_newest_timestamps(members.filter_map(|member| timestamps.get(&member)).flatten().copied());
-        departures.extend(newest.into_iter().map(|timestamp| create_departure(relocation, timestamp)));
-    }
-    departures
+    descendants
 }

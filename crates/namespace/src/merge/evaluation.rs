@@ -125,7 +125,8 @@ async fn are_unrelated(
 ) -> Result<bool, JobAborted> {
     for writes in transactions {
         let mut rows = writes.iter().map(|write| (RowKey::decode(write.get_key()), write));
-        let mut rows = rows.by_ref().filter(|(key, _)| !matches!(key, Some(RowKey::PathChange { .. })));
+        let mut rows =
+            rows.by_ref().filter(|(key, _)| !matches!(key, Some(RowKey::PathChange { .. } | RowKey::SearchAccess(_))));
         match (rows.next(), rows.next()) {
             (None, _) => {}
             (Some((Some(RowKey::Directory(inode)), Write::Put { value, .. })), None) => {

@@ -4,7 +4,7 @@
 //! |---|---|---|
 //! | 0 | all | find the relocations of their records |
 //! | 1 | topology | adds those of [departures](super::departures), and lists the ancestors of their directories in the merged tree |
-//! | 2 | homes of those | report their merged ownership |
+//! | 2 | homes of those | report their merged ownership, and the [search accesses](crate::search_access) that step 1 has lacked |
 //! | 3 | topology | computes the restrictions |
 //! | 4 | those of restricted inodes | apply them, and mark them for [publication](crate::mutation) |
 
@@ -12,24 +12,25 @@ use std::collections::BTreeMap;
 use std::mem;
 
 use pandofs_crdt::{
-    AccessRegister, Change, FileChange, FileRecord, Inode, Link, Operation, OperationContext, Ownership, PathChange,
-    Relocation, Restrictions, Timestamp, compute_restrictions,
+    AccessRegister, Change, FileChange, FileRecord, Inode, Link, Operation, OperationContext, Ownership, Relocation,
+    Restrictions, SearchAccess, Timestamp, compute_restrictions,
 };
 use pandofs_protocol::is_directory_inode;
-use pandofs_runtime::{HashMap, HashSet, probe};
+use pandofs_runtime::{HashMap, HashSet, count, probe};
 use pandofs_storage::ScanLimit;
 use pandofs_store::{JobAborted, JobStep, LockMode, Write, WriteBatch};
 use pandofs_transport::ShardId;
 
 use super::departures::find_relocations;
 use super::inherited_access::merge_inherited_access;
-use super::message::{Outbox, decode_messages};
+use super::message::{Message, Outbox, decode_messages};
 use super::topology::Draft;
 use super::undone_moves::check_undone_moves;
 use crate::application::NodeState;
-use crate::locks::get_header_lock;
-use crate::path_changes::write_path_change;
+use crate::locks::{get_header_lock, get_path_change_lock};
+use crate::path_changes::{CheckState, PathChangeKey, write_path_change};
 use crate::rows::{Header, HeaderDelta, RowKey, decode_stored, ranges};
+use crate::search_access::write_search_access;
 use crate::writes::{write_directory_access_race, write_header};
 
 /// The contexts of the operations of a cut, by inode and timestamp.
@@ -135,15 +136,17 @@ impl ExposureCheck {
     /// Step 1.
     pub async fn start(state: &NodeState, step: &mut JobStep, draft: &mut Draft) -> Result<Self, JobAborted> {
         check_undone_moves(state, step, draft).await?;
-        let mut check = Self { relocations: draft.list_relocations().cloned().collect(), ..Self::default() };
-        let mut narrowings = Vec::new();
+        let mut check = Self::default();
+        let (mut narrowings, mut accesses) = (Vec::new(), Vec::new());
         for (_, message) in decode_messages(mem::take(&mut step.messages)) {
             check.relocations.extend(message.relocations);
             check.ownerships.extend(message.ownerships);
             narrowings.extend(message.narrowings);
+            accesses.extend(message.search_accesses);
         }
-        check.relocations.extend(find_relocations(state, step, draft, narrowings).await?);
-        if check.relocations.is_empty() {
+        let findings = find_relocations(state, step, draft, narrowings, accesses).await?;
+        check.relocations.extend(findings.relocations);
+        if check.relocations.is_empty() && findings.missing_accesses.is_empty() {
             return Ok(check);
         }
         state.topology.catch_up(step).await?;
@@ -160,6 +163,10 @@ impl ExposureCheck {
         }
         directories.extend(check.relocations.iter().map(|each| each.inode).filter(|&inode| is_directory_inode(inode)));
         let mut outbox = Outbox::new(state, ShardId::TOPOLOGY);
+        count!("merges.ownership_requests", directories.len() + findings.missing_accesses.len());
+        for directory in findings.missing_accesses {
+            outbox.get_message(state.shards.get_home_shard(directory)).search_access_requests.push(directory);
+        }
         for directory in directories {
             outbox.get_message(state.shards.get_home_shard(directory)).ownership_requests.push(directory);
         }
@@ -176,16 +183,29 @@ impl ExposureCheck {
     ) -> Result<(), JobAborted> {
         let messages = mem::take(&mut step.messages);
         let compute = move || {
-            self.ownerships.extend(decode_messages(messages).flat_map(|(_, message)| message.ownerships));
-            compute_restrictions(&self.relocations, &self.parents, self.ownerships)
+            let mut writes = WriteBatch::default();
+            for (_, message) in decode_messages(messages) {
+                self.ownerships.extend(message.ownerships);
+                for (directory, access) in message.search_accesses {
+                    write_search_access(directory, Some(access), &mut |write| writes.push(write));
+                }
+            }
+            (compute_restrictions(&self.relocations, &self.parents, self.ownerships), writes)
         };
+        let (restrictions, writes) = step.run_computation(compute).await?;
+        step.write_all(writes);
+        let directories = restrictions.keys().copied().filter(|&inode| is_directory_inode(inode));
+        step.lock_all(directories.map(|directory| (get_path_change_lock(directory), LockMode::Shared))).await?;
         let mut outbox = Outbox::new(state, ShardId::TOPOLOGY);
-        for (inode, restrictions) in step.run_computation(compute).await? {
+        for (inode, restrictions) in restrictions {
             step.yield_if_due().await?;
+            if is_directory_inode(inode) {
+                write_search_access(inode, None, &mut |write| step.write(write));
+            }
             // A restriction narrows a directory at each site that has merged all its causes.
             for timestamp in restrictions.list_causes().filter(|_| is_directory_inode(inode)) {
-                let narrowing = PathChange { directory: inode, former_parent: None, timestamp, context: None };
-                write_path_change(&narrowing, &mut |write| step.write(write));
+                let narrowing = PathChangeKey { directory: inode, former_parent: None, timestamp };
+                write_path_change(narrowing, CheckState::Unchecked, &mut |write| step.write(write));
             }
             let is_split = split_members.contains(&inode) || state.is_split(ShardId::TOPOLOGY, inode);
             for shard in state.shards.list_partition_shards(inode, is_split) {
@@ -204,14 +224,22 @@ pub(super) async fn report_ownerships(
     step: &mut JobStep,
     header_writes: &WriteBatch,
 ) -> Result<(), JobAborted> {
-    let messages = decode_messages(mem::take(&mut step.messages));
+    let (mut requests, mut access_requests) = (Vec::new(), Vec::new());
+    for (_, message) in decode_messages(mem::take(&mut step.messages)) {
+        requests.extend(message.ownership_requests);
+        access_requests.extend(message.search_access_requests);
+    }
     let list_members = |inode| state.get_union(shard, inode).map_or(vec![inode], |union| union.members.clone());
-    let requests = messages.flat_map(|(_, message)| message.ownership_requests);
-    let requests = Vec::from_iter(requests.map(|directory| (directory, list_members(directory))));
-    let members = Vec::from_iter(requests.iter().flat_map(|(_, members)| members).copied());
+    let requests = Vec::from_iter(requests.into_iter().map(|directory| (directory, list_members(directory))));
+    let members = Vec::from_iter(requests.iter().flat_map(|(_, members)| members).chain(&access_requests).copied());
     let headers = lock_merged_headers(step, members, LockMode::Shared, header_writes).await?;
     let mut outbox = Outbox::new(state, shard);
-    let ownerships = &mut outbox.get_message(ShardId::TOPOLOGY).ownerships;
+    let Message { ownerships, search_accesses, .. } = outbox.get_message(ShardId::TOPOLOGY);
+    for directory in access_requests.into_iter().filter(|directory| headers[directory].is_known()) {
+        step.yield_if_due().await?;
+        search_accesses
+            .push((directory, SearchAccess::from_register(&headers[&directory].attributes.common.ownership)));
+    }
     for (directory, members) in requests.iter().filter(|(directory, _)| headers[directory].is_known()) {
         step.yield_if_due().await?;
         let registers = members.iter().map(|member| &headers[member].attributes.common.ownership);

@@ -5,7 +5,9 @@ use std::mem;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use pandofs_crdt::{Change, ClaimChange, Inode, Operation, Ownership, PathChange, Relocation, Restrictions, Union};
+use pandofs_crdt::{
+    Change, ClaimChange, Inode, Operation, Ownership, PathChange, Relocation, Restrictions, SearchAccess, Union,
+};
 use pandofs_protocol::{NameHash, ShardMap};
 use pandofs_runtime::codec::encode_into;
 use pandofs_runtime::{HashMap, HashSet};
@@ -34,6 +36,9 @@ pub(super) struct Message {
     /// This and the remaining fields belong to the steps of [`super::exposure`].
     pub relocations: Vec<Relocation>,
     pub narrowings: Vec<PathChange>,
+    /// In step 1, what the operations of the cut alone give each directory. In step 3, the merged values.
+    pub search_accesses: Vec<(Inode, SearchAccess)>,
+    pub search_access_requests: Vec<Inode>,
     pub ownership_requests: Vec<Inode>,
     pub ownerships: Vec<(Inode, Ownership)>,
     pub restrictions: Vec<(Inode, Restrictions)>,
@@ -130,6 +135,10 @@ impl Outbox {
 
     /// Sends `delta` to the home partition, and to the others what they keep a copy of.
     fn route_header_delta(&mut self, directory: Inode, delta: HeaderDelta) {
+        if let Some(register) = delta.get_ownership().filter(|_| directory != Inode::ROOT) {
+            let access = SearchAccess::from_register(register);
+            self.get_message(ShardId::TOPOLOGY).search_accesses.push((directory, access));
+        }
         if delta.is_exclusive() {
             for shard in self.list_partition_shards(directory).skip(1) {
                 self.get_message(shard).headers.push((directory, delta.to_partition_copy()));

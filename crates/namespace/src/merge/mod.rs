@@ -24,6 +24,7 @@ mod evaluation;
 mod exposure;
 mod files;
 mod inherited_access;
+mod merged_tree;
 mod message;
 mod move_log;
 mod topology;

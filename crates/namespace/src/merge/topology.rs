@@ -129,6 +129,24 @@ impl Draft {
         }
     }
 
+    /// [`Self::get_merged_parent`] of each directory that the draft changes or reaches.
+    pub fn list_merged_parents(&self) -> impl Iterator<Item = (Inode, Inode)> {
+        let parents = &self.effects.parents;
+        let is_reached = |inode| parents.binary_search_by_key(&inode, |(inode, _)| *inode).is_ok();
+        let others = self.updates.iter().filter(move |update| !is_reached(update.inode));
+        let others = others.filter_map(|update| Some((update.inode, update.record.placements.last()?.location.parent)));
+        others.chain(parents.iter().copied())
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.updates.is_empty()
+    }
+
+    /// Whether the cut creates the directory `inode`.
+    pub fn is_new(&self, inode: Inode) -> bool {
+        self.find_index(inode).is_some_and(|index| self.updates[index].is_new())
+    }
+
     fn find_index(&self, inode: Inode) -> Option<usize> {
         self.updates.binary_search_by_key(&inode, |update| update.inode).ok()
     }

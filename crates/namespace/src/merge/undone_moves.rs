@@ -18,7 +18,7 @@ use smallvec::smallvec;
 use super::exposure::OperationContexts;
 use super::topology::Draft;
 use crate::application::NodeState;
-use crate::path_changes::write_path_change;
+use crate::path_changes::{CheckState, PathChangeKey, write_path_change};
 use crate::stream::{Annotations, encode_operation};
 use crate::topology_worker::JobTopology;
 
@@ -120,7 +120,7 @@ fn record_undone_moves(
     }
     let narrowings = popped.iter().map(|&(directory, _)| (directory, None));
     for (directory, former_parent) in narrowings.chain(restored.iter().map(|&(inode, parent)| (inode, Some(parent)))) {
-        let change = PathChange { directory, former_parent, timestamp, context: None };
-        write_path_change(&change, &mut |write| commit.writes.push(write));
+        let key = PathChangeKey { directory, former_parent, timestamp };
+        write_path_change(key, CheckState::Unchecked, &mut |write| commit.writes.push(write));
     }
 }

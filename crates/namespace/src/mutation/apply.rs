@@ -70,6 +70,7 @@ impl Mutation<'_, '_> {
                 )?);
             }
             if let Some(delta) = HeaderDelta::from_operation(operation) {
+                self.update_search_access(operation, &delta)?;
                 self.add_header_delta(operation.inode, delta, &mut deltas)?;
             }
             annotations.context = self.record_operation_context(operation, plan)?;

@@ -3,8 +3,8 @@
 //! A merge publishes no restriction. It leaves an `UnpublishedRestriction` row, which the leader of that shard turns into one.
 
 use pandofs_crdt::{
-    Change, FileChange, FileUpdate, Inode, Operation, OperationContext, PathChange, Plan, Restrictions, Stamp,
-    Timestamp, is_narrowing,
+    Change, FileChange, FileUpdate, Inode, Operation, OperationContext, PathChange, Plan, Restrictions, SearchAccess,
+    Stamp, Timestamp, is_narrowing,
 };
 use pandofs_protocol::is_directory_inode;
 use pandofs_store::{Interrupt, LockMode, StoreError, Write};
@@ -14,8 +14,10 @@ use super::attributes::append_file_change;
 use super::content::get_next_stamp;
 use super::{CallResult, Mutation};
 use crate::file::load_partial_record;
-use crate::path_changes::{lock_path_change, write_path_change};
-use crate::rows::RowKey;
+use crate::locks::get_directory_lock;
+use crate::path_changes::{CheckState, PathChangeKey, lock_path_change, write_path_change};
+use crate::rows::{HeaderDelta, RowKey};
+use crate::search_access::write_search_access;
 use crate::service::NamespaceService;
 
 impl NamespaceService {
@@ -61,9 +63,33 @@ impl Mutation<'_, '_> {
         let context = self.create_operation_context(operation, plan);
         for change in context.iter().flat_map(|context| PathChange::list_from_operation(operation, context)) {
             lock_path_change(self.transaction, change.directory, change.former_parent.is_some())?;
-            write_path_change(&change, &mut |write| self.transaction.write(ShardId::TOPOLOGY, write));
+            write_path_change(PathChangeKey::new(&change), CheckState::Unchecked, &mut |write| {
+                self.transaction.write(ShardId::TOPOLOGY, write)
+            });
         }
         Ok(context)
+    }
+
+    /// Keeps the `SearchAccess` row of the directory of `operation` valid. `delta` is that of the operation.
+    pub(super) fn update_search_access(&mut self, operation: &Operation, delta: &HeaderDelta) -> Result<(), Interrupt> {
+        let directory = operation.inode;
+        let Some(register) = delta.get_ownership().filter(|_| directory != Inode::ROOT) else { return Ok(()) };
+        let is_creation = Some(directory) == *self.new_inode
+            && matches!(&operation.change, Change::DirectoryAttributes(update) if update.observed_ownership.is_none());
+        if !is_creation {
+            let before = &self.lock_home_header(directory, LockMode::Exclusive)?.attributes.common.ownership;
+            let mut after = before.clone();
+            after.merge(register);
+            if SearchAccess::from_register(before) == SearchAccess::from_register(&after) {
+                return Ok(());
+            }
+            let directory_lock =
+                self.transaction.lock(ShardId::TOPOLOGY, get_directory_lock(directory), LockMode::Shared);
+            lock_path_change(self.transaction, directory, false).and(directory_lock)?;
+        }
+        let access = is_creation.then(|| SearchAccess::from_register(register));
+        write_search_access(directory, access, &mut |write| self.transaction.write(ShardId::TOPOLOGY, write));
+        Ok(())
     }
 
     fn create_operation_context(&self, operation: &Operation, plan: &Plan) -> Option<OperationContext> {

@@ -43,6 +43,7 @@ const COLLISION: u8 = 33;
 const UNION_SCAN: u8 = 34;
 const UNION_ACCESS_RACE: u8 = 35;
 const SUCCESSOR: u8 = 36;
+const SEARCH_ACCESS: u8 = 37;
 const DISPLACED: u8 = 40;
 const VACATED_NAME: u8 = 41;
 const TOUCHED: u8 = 42;
@@ -116,6 +117,7 @@ pub enum RowKey {
     UnionScan(Inode),
     UnionAccessRace(Inode),
     Successor(Inode),
+    SearchAccess(Inode),
     VacatedName(Location),
     Unlinked(PathHash, NameHash),
     Truncated(Inode),
@@ -188,6 +190,7 @@ impl RowKey {
             }
             Self::UnionAccessRace(inode) => encode_prefix(&[UNION_ACCESS_RACE], *inode, &[]),
             Self::Successor(inode) => encode_prefix(&[SUCCESSOR], *inode, &[]),
+            Self::SearchAccess(inode) => encode_prefix(&[SEARCH_ACCESS], *inode, &[]),
             Self::UnionScan(inode) => encode_prefix(&[UNION_SCAN], *inode, &[]),
             Self::VacatedName(location) => encode_location(&[VACATED_NAME], location, &[]),
             Self::Unlinked(path_hash, name_hash) => {
@@ -252,6 +255,7 @@ impl RowKey {
             (UNION, []) => Some(Self::Union(inode)),
             (UNION_ACCESS_RACE, []) => Some(Self::UnionAccessRace(inode)),
             (SUCCESSOR, []) => Some(Self::Successor(inode)),
+            (SEARCH_ACCESS, []) => Some(Self::SearchAccess(inode)),
             (UNION_SCAN, []) => Some(Self::UnionScan(inode)),
             (TRUNCATED, []) => Some(Self::Truncated(inode)),
             (USAGE, rest) => {
@@ -308,7 +312,7 @@ impl RowKey {
 
     /// Whether [`crate::topology_worker`] has a copy of the row, if it is one of the topology shard.
     pub(crate) fn is_topology_row(key: &[u8]) -> bool {
-        matches!(key.first(), Some(&(DIRECTORY | UNION | PATH_CHANGE)))
+        matches!(key.first(), Some(&(DIRECTORY | UNION | PATH_CHANGE | SEARCH_ACCESS)))
     }
 }
 
@@ -439,6 +443,10 @@ pub(crate) mod ranges {
     /// The `PathChange` rows whose time is below `end_time`.
     pub fn get_path_change_range(end_time: u64) -> KeyRange {
         KeyRange::new(vec![PATH_CHANGE], join_fields([&[PATH_CHANGE], &end_time.to_be_bytes()]).into_vec())
+    }
+
+    pub fn get_search_access_range() -> KeyRange {
+        KeyRange::with_prefix([SEARCH_ACCESS])
     }
 
     pub fn get_move_log_range() -> KeyRange {
@@ -582,6 +590,7 @@ mod tests {
             RowKey::RemovedDirectory(inode),
             RowKey::AccessRace(inode),
             RowKey::UnpublishedRestriction(inode),
+            RowKey::SearchAccess(inode),
             RowKey::PathChange { timestamp, directory: inode, former_parent: None },
             RowKey::PathChange { timestamp, directory: inode, former_parent: Some(Inode(9)) },
             RowKey::Link { inode, link_id: LinkId::Derived { timestamp, inode: Inode(9) } },

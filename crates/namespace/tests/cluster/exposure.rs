@@ -193,6 +193,25 @@ fn narrowing_covers_a_move_whose_loss_or_undoing_was_merged_before_it() {
     }
 }
 
+/// The departure is harmless when site 1 makes it and when site 2 merges it. A later call of site 1 gives its former parent the barrier
+/// that site 0 gives it too, so the merge of site 0's move changes no access.
+#[test]
+fn departure_that_a_later_call_makes_exposing_is_remembered() {
+    for site_index in [1, 2] {
+        Simulation::run(1, async |simulation| {
+            let setup = "mkdir public/u; mkdir public/u/a; mkdir public/u/a/d";
+            let scripts = ["mv public/u/a private/a", "mv public/u/a/d open/d"];
+            let cluster = start_race(simulation, setup, &scripts).await;
+            cluster.pull_operations(SiteId(2), &[SiteId(1)]).await;
+            run_script(&cluster, 1, "mv public/u private/u").await;
+            cluster.pull_operations(SiteId(2), &[SiteId(1)]).await;
+            run_script(&cluster, 2, "mkdir open/x").await;
+            cluster.pull_operations(SiteId(1), &[SiteId(2)]).await;
+            assert_eq!(format_restricted_paths(&pull_from_all(&cluster, site_index).await), "open/d=700");
+        });
+    }
+}
+
 /// One site makes all its calls at once. The other makes one in each millisecond, so some fall within the merge of those.
 #[test]
 fn call_during_a_merge_either_follows_it_or_races_it() {
@@ -316,7 +335,7 @@ fn owner_who_could_not_enter_the_private_directory_loses_the_file_to_root() {
 }
 
 /// Site 0 undoes the move of `d` out of `public/x`, and then runs `script`. Site 2 has run `third_script`, and merges the other two
-/// in one or two merges. It gets no restriction that results from its own calls.
+/// at once or in between too, site 1 first. It gets no restriction that results from its own calls.
 fn check_undone_move(setup: &str, third_script: &str, script: &str, expected: &str) {
     for merges_in_between in [false, true] {
         Simulation::run(1, async |simulation| {
@@ -325,6 +344,7 @@ fn check_undone_move(setup: &str, third_script: &str, script: &str, expected: &s
             let cluster = start_race(simulation, &setup, &scripts).await;
             cluster.pull_operations(SiteId(0), &[SiteId(1)]).await;
             if merges_in_between {
+                cluster.pull_operations(SiteId(2), &[SiteId(1)]).await;
                 pull_from_all(&cluster, 2).await;
             }
             run_script(&cluster, 0, script).await;

@@ -49,7 +49,7 @@ pub async fn compress_if_useful(runtime: &SharedRuntime, data: &Bytes) -> Option
         return compress_frames(data);
     }
     let data = data.clone();
-    runtime.run_blocking(move || compress_frames(&data)).await
+    runtime.run_computation(move || compress_frames(&data)).await
 }
 
 /// Like [`compress_if_useful`], on this thread and without the sample.

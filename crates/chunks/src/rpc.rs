@@ -32,6 +32,8 @@ const QUORUM_FAILURE_LIFETIME: Duration = Duration::from_secs(60);
 const MIN_PING_INTERVAL: Duration = Duration::from_millis(100);
 /// A call looks for a forwarder after this much silence.
 const FORWARDING_DELAY: Duration = Duration::from_secs(1);
+/// Encrypting and sending this many bytes takes longer than passing them to another thread.
+const BULK_BYTES: usize = 128 << 10;
 /// Silence is counted in timer intervals, so that a pause of the caller itself counts as only one.
 const SILENT_INTERVAL_LIMIT: u32 = 4;
 
@@ -153,22 +155,26 @@ impl Rpc {
     }
 
     /// Returns the reply and its body. A reply that a responsive node has not delivered in time counts as
-    /// [`Reply::Pending`].
+    /// [`Reply::Pending`]. `reply_bytes` is the expected length of the body.
     pub async fn call_node(
         &self,
         node: NodeId,
         payload: Bytes,
+        reply_bytes: usize,
         silence_timeout: Duration,
     ) -> Result<(Reply, Bytes), Unreachable> {
         let (health, deadline) = (self.get_health(node), self.runtime.get_monotonic_time() + CALL_TIMEOUT);
-        let mut reply = self.send_call(node, payload.clone());
+        let is_bulk = payload.len().max(reply_bytes) >= BULK_BYTES;
+        let mut reply = self.send_call(node, payload.clone(), is_bulk);
         let mut silent_interval_count = 0;
         while silent_interval_count < SILENT_INTERVAL_LIMIT {
             let reply_count = health.reply_count.get();
             let (interval, forwarder_found) =
                 (silence_timeout / SILENT_INTERVAL_LIMIT, pin!(health.forwarder_found.notified()));
             match self.runtime.run_with_timeout(interval, select(&mut reply, forwarder_found)).await {
-                Ok(Either::Right(_)) => (reply, silent_interval_count) = (self.send_call(node, payload.clone()), 0),
+                Ok(Either::Right(_)) => {
+                    (reply, silent_interval_count) = (self.send_call(node, payload.clone(), is_bulk), 0)
+                }
                 Ok(Either::Left((Ok(payload), _))) => {
                     health.record_reply();
                     return decode_message(&payload).ok_or(Unreachable);
@@ -228,10 +234,12 @@ impl Rpc {
         }
     }
 
-    fn send_call(&self, node: NodeId, payload: Bytes) -> PendingReply {
+    fn send_call(&self, node: NodeId, payload: Bytes, is_bulk: bool) -> PendingReply {
         let forwarder = self.get_health(node).forwarder.get();
         if forwarder.is_some() {
             self.send_ping(node);
+        } else if is_bulk {
+            return self.network.call_bulk(node.into(), self.service, payload, CALL_TIMEOUT);
         }
         self.call_through(forwarder, node, payload)
     }

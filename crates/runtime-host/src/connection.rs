@@ -16,7 +16,6 @@ use bytes::BytesMut;
 use tokio::io::{AsyncReadExt, AsyncWrite};
 use tokio::time::{Instant, Sleep, sleep_until};
 
-use crate::calls::PendingCalls;
 use crate::frame::Frame;
 use crate::handshake::Stream;
 use crate::send_queue::SendQueue;
@@ -33,7 +32,8 @@ const MAX_UNACKNOWLEDGED_FRAME_COUNT: u32 = 2;
 
 #[derive(Clone, Copy)]
 pub(crate) enum Side<'a> {
-    Dialer(&'a PendingCalls),
+    /// The function tells whether a call waits for its reply.
+    Dialer(&'a dyn Fn() -> bool),
     Acceptor,
 }
 
@@ -142,7 +142,7 @@ impl<F: FnMut(Frame) -> io::Result<()>> Connection<'_, F> {
     }
 
     fn is_expecting_input(&self) -> bool {
-        matches!(self.side, Side::Dialer(calls) if self.has_written_since_read || !calls.is_empty())
+        matches!(self.side, Side::Dialer(has_pending_calls) if self.has_written_since_read || has_pending_calls())
     }
 
     fn handle_tick(&mut self) -> io::Result<()> {

@@ -2,7 +2,7 @@
 //! then a greeting in each direction.
 //!
 //! A greeting is the protocol version and the body length, both big-endian `u16`, and a body. The dialer's body is its
-//! role, which its certificate must name, hashes of its layout, and the loop index again, which authenticates it. The
+//! role, which its certificate must name, hashes of its layout, the loop index again, which authenticates it, and whether it is a bulk connection. The
 //! acceptor's body is the reason for a refusal, if any. The dialer also states the length of its revocation list. After its
 //! greeting, the acceptor sends its own list if that is longer, also to a dialer that it refuses as revoked.
 //! The dialer sends no request before it is accepted, so a failed handshake implies that nothing was executed.
@@ -38,8 +38,8 @@ const PROTOCOL_VERSION: u16 = 4;
 
 pub(crate) type Stream = TlsStream<Socket>;
 type LayoutHash = [u8; 16];
-/// The role, the hashes of the layout, the loop index and the number of revoked certificates.
-type DialerGreeting = (Role, Vec<LayoutHash>, u8, usize);
+/// The role, the hashes of the layout, the loop index, the number of revoked certificates, and the bulk flag.
+type DialerGreeting = (Role, Vec<LayoutHash>, u8, usize, bool);
 
 pub(crate) struct Handshaker {
     role: Role,
@@ -89,13 +89,18 @@ impl Handshaker {
     }
 
     /// Fails unless the other end of `socket` is `destination`.
-    pub async fn connect_stream(&self, socket: TcpStream, destination: LoopAddress) -> io::Result<Stream> {
+    pub async fn connect_stream(
+        &self,
+        socket: TcpStream,
+        destination: LoopAddress,
+        is_bulk: bool,
+    ) -> io::Result<Stream> {
         let (LoopAddress { node, loop_index }, mut socket) = (destination, Socket::new(socket)?);
         socket.write_u8(loop_index).await?;
         let mut stream = self.connector.connect(get_server_name(Role::Node(node)), socket).await?.into();
         self.get_peer_certificate(&stream).check_revocation()?;
         let revoked_count = self.revocations.get_list().get_serials().len();
-        write_greeting(&mut stream, &(self.role, &self.layout_hashes, loop_index, revoked_count), &[]).await?;
+        write_greeting(&mut stream, &(self.role, &self.layout_hashes, loop_index, revoked_count, is_bulk), &[]).await?;
         let (refusal, list_bytes) = read_greeting::<(Option<String>, u32)>(&mut stream).await?;
         let mut der = Vec::new();
         (&mut stream).take(list_bytes.into()).read_to_end(&mut der).await?;
@@ -109,16 +114,17 @@ impl Handshaker {
         }
     }
 
-    /// Continues after the plaintext byte. Also returns the authenticated role of the dialer.
-    pub async fn accept_stream(&self, socket: TcpStream, loop_index: u8) -> io::Result<(Stream, Role)> {
+    /// Continues after the plaintext byte. Also returns the authenticated role of the dialer, and its bulk flag.
+    pub async fn accept_stream(&self, socket: TcpStream, loop_index: u8) -> io::Result<(Stream, Role, bool)> {
         let socket = Socket::new(socket)?;
         let mut stream = self.acceptor.accept(socket).await?.into();
         let (greeting, list) = (read_greeting::<DialerGreeting>(&mut stream).await, self.revocations.get_list());
-        let is_newer = greeting.as_ref().is_ok_and(|&(.., revoked_count)| revoked_count < list.get_serials().len());
+        let is_newer = greeting.as_ref().is_ok_and(|&(.., revoked_count, _)| revoked_count < list.get_serials().len());
         let der = if is_newer { list.get_der() } else { &[] };
+        let is_bulk = greeting.as_ref().is_ok_and(|&(.., is_bulk)| is_bulk);
         let role = greeting.and_then(|greeting| self.authenticate_dialer(&stream, greeting, loop_index));
         write_greeting(&mut stream, &(role.as_ref().err().map(io::Error::to_string), der.len() as u32), der).await?;
-        Ok((stream, role?))
+        Ok((stream, role?, is_bulk))
     }
 
     pub fn get_peer_certificate(&self, stream: &Stream) -> PeerCertificate {
@@ -126,7 +132,7 @@ impl Handshaker {
     }
 
     fn authenticate_dialer(&self, stream: &Stream, greeting: DialerGreeting, loop_index: u8) -> io::Result<Role> {
-        let (role, layout_hashes, dialed_index, _) = greeting;
+        let (role, layout_hashes, dialed_index, ..) = greeting;
         self.get_peer_certificate(stream).check_revocation()?;
         let certificate = stream.get_ref().1.peer_certificates().and_then(<[_]>::first);
         let certificate =

@@ -10,6 +10,7 @@
 //! # }
 //! ```
 
+mod bulk_connection;
 mod busy_polling;
 mod calls;
 mod connect_limit;

@@ -8,6 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures_util::FutureExt;
+use futures_util::future::Either;
 use pandofs_transport::CallError;
 use tokio::io::AsyncReadExt;
 use tokio::net::{TcpListener, TcpSocket, TcpStream, lookup_host};
@@ -15,6 +16,7 @@ use tokio::sync::mpsc;
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 
+use crate::bulk_connection::run_bulk_connection;
 use crate::connection::{Side, run_connection};
 use crate::dispatch::Dispatcher;
 use crate::frame::{Frame, create_protocol_error};
@@ -105,7 +107,7 @@ async fn serve_connection(
     dispatcher: &Dispatcher,
 ) -> io::Error {
     let handshake = async { handshaker.accept_stream(TcpStream::from_std(socket)?, loop_index).await };
-    let (stream, role) = match timeout(CONNECT_TIMEOUT, handshake).await {
+    let (stream, role, is_bulk) = match timeout(CONNECT_TIMEOUT, handshake).await {
         Ok(Ok(accepted)) => accepted,
         Ok(Err(error)) => return error,
         Err(elapsed) => return elapsed.into(),
@@ -130,5 +132,9 @@ async fn serve_connection(
         Ok(())
     };
     let certificate = handshaker.get_peer_certificate(&stream);
-    certificate.run_until_revoked(run_connection(stream, Side::Acceptor, &queue, handle_frame)).await
+    let connection = match is_bulk {
+        true => Either::Left(run_bulk_connection(stream, Side::Acceptor, &queue, handle_frame)),
+        false => Either::Right(run_connection(stream, Side::Acceptor, &queue, handle_frame)),
+    };
+    certificate.run_until_revoked(connection).await
 }

@@ -72,6 +72,8 @@ enum Channel {
     RaftTransfer,
     WanRevocation,
     Data,
+    /// Carries the calls of [`Network::call_bulk`].
+    Bulk,
     /// Keeps file data from delaying the pings that tell whether its sender is alive.
     ChunkTransfer {
         stripe: u8,
@@ -193,9 +195,12 @@ impl HostNetwork {
         Some(peer.clone())
     }
 
-    fn select_peer(&self, destination: LoopAddress, service: Service) -> Option<Rc<Peer>> {
+    fn select_peer(&self, destination: LoopAddress, service: Service, is_bulk: bool) -> Option<Rc<Peer>> {
         match service {
             Service::ChunkTransfer => self.select_stripe(destination),
+            _ if is_bulk && service.get_plane() == Plane::Data => {
+                self.find_peer(destination, Channel::Bulk, Plane::Data)
+            }
             _ => self.find_peer(destination, self.select_channel(destination.node, service), service.get_plane()),
         }
     }
@@ -228,6 +233,7 @@ impl HostNetwork {
             node_name,
             address: gateway.unwrap_or(address).into(),
             preamble,
+            is_bulk: channel == Channel::Bulk,
             idle_timeout,
             connect_limit,
         };
@@ -246,6 +252,7 @@ impl HostNetwork {
         destination: LoopAddress,
         service: Service,
         payload: Bytes,
+        is_bulk: bool,
         call: Option<(Duration, oneshot::Sender<Reply>)>,
     ) -> Result<(), CallError> {
         if payload.len() > MAX_MESSAGE_BYTES {
@@ -261,10 +268,31 @@ impl HostNetwork {
         {
             return loopback.send_request(destination.loop_index, service, payload, register_call);
         }
-        let peer =
-            self.select_peer(destination, service).filter(|peer| peer.admit_request()).ok_or(CallError::NotSent)?;
+        let peer = self
+            .select_peer(destination, service, is_bulk)
+            .filter(|peer| peer.admit_request())
+            .ok_or(CallError::NotSent)?;
         peer.queue.push_frame(Frame::Request { call: register_call(&peer.calls)?, service, payload });
         Ok(())
+    }
+
+    fn start_call(
+        &self,
+        destination: LoopAddress,
+        service: Service,
+        payload: Bytes,
+        is_bulk: bool,
+        timeout: Duration,
+    ) -> LocalBoxFuture<'static, Reply> {
+        let (sender, receiver) = oneshot::channel();
+        match self.send_request(destination, service, payload, is_bulk, Some((timeout, sender))) {
+            Ok(()) => Box::pin(async { receiver.await.unwrap_or(Err(CallError::NoReply)) }),
+            // Yielding keeps a caller that retries at once from starving the event loop.
+            Err(error) => Box::pin(async move {
+                tokio::task::yield_now().await;
+                Err(error)
+            }),
+        }
     }
 }
 
@@ -276,19 +304,21 @@ impl Network for HostNetwork {
         payload: Bytes,
         timeout: Duration,
     ) -> LocalBoxFuture<'static, Reply> {
-        let (sender, receiver) = oneshot::channel();
-        match self.send_request(destination, service, payload, Some((timeout, sender))) {
-            Ok(()) => Box::pin(async { receiver.await.unwrap_or(Err(CallError::NoReply)) }),
-            // Yielding keeps a caller that retries at once from starving the event loop.
-            Err(error) => Box::pin(async move {
-                tokio::task::yield_now().await;
-                Err(error)
-            }),
-        }
+        self.start_call(destination, service, payload, false, timeout)
+    }
+
+    fn call_bulk(
+        &self,
+        destination: LoopAddress,
+        service: Service,
+        payload: Bytes,
+        timeout: Duration,
+    ) -> LocalBoxFuture<'static, Reply> {
+        self.start_call(destination, service, payload, true, timeout)
     }
 
     fn send_message(&self, destination: LoopAddress, service: Service, payload: Bytes) {
-        let _ = self.send_request(destination, service, payload, None);
+        let _ = self.send_request(destination, service, payload, false, None);
     }
 
     fn prepare_connection(&self, destination: LoopAddress) {

@@ -18,6 +18,7 @@ use tokio::net::TcpStream;
 use tokio::time::{sleep, timeout};
 
 use crate::GatewayPreamble;
+use crate::bulk_connection::run_bulk_connection;
 use crate::calls::PendingCalls;
 use crate::connect_limit::ConnectLimit;
 use crate::connection::{Side, run_connection};
@@ -35,6 +36,8 @@ pub(crate) struct Route {
     /// The address of the node, or of a gateway if there is a `preamble`.
     pub address: String,
     pub preamble: Option<GatewayPreamble>,
+    /// Whether both ends run the connection on I/O threads.
+    pub is_bulk: bool,
     /// The connection is closed after one to two times this long without a request.
     pub idle_timeout: Duration,
     /// Shared by the routes to one other site. A route within a site has its own, so it is never limited.
@@ -87,9 +90,12 @@ impl Peer {
                     (backoff, last_error_kind) = (MINIMUM_BACKOFF, None);
                     self.set_unreachable(false);
                     let certificate = handshaker.get_peer_certificate(&stream);
-                    let connection = run_connection(stream, Side::Dialer(&self.calls), &self.queue, |frame| {
-                        self.handle_frame(frame)
-                    });
+                    let (side, handle_frame) =
+                        (Side::Dialer(&|| !self.calls.is_empty()), |frame| self.handle_frame(frame));
+                    let connection = match route.is_bulk {
+                        true => Either::Left(run_bulk_connection(stream, side, &self.queue, handle_frame)),
+                        false => Either::Right(run_connection(stream, side, &self.queue, handle_frame)),
+                    };
                     let connection =
                         pin!(route.connect_limit.run_connection(certificate.run_until_revoked(connection)));
                     let idle = pin!(self.wait_until_idle(route.idle_timeout));
@@ -149,7 +155,7 @@ async fn open_stream(handshaker: &Handshaker, route: &Route) -> io::Result<Strea
     if let Some(preamble) = route.preamble {
         socket.write_all(&preamble.encode()).await?;
     }
-    handshaker.connect_stream(socket, route.destination).await
+    handshaker.connect_stream(socket, route.destination, route.is_bulk).await
 }
 
 fn log_lost_connection(route: &Route, error: &io::Error) {

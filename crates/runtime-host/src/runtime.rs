@@ -35,6 +35,15 @@ static BACKGROUND_POOL: LazyLock<tokio::runtime::Runtime> = LazyLock::new(|| {
         .expect("a runtime without drivers needs no file descriptor")
 });
 
+/// Like [`BACKGROUND_POOL`], at the normal priority.
+static COMPUTATION_POOL: LazyLock<tokio::runtime::Runtime> = LazyLock::new(|| {
+    Builder::new_current_thread()
+        .max_blocking_threads(std::thread::available_parallelism().map_or(1, usize::from))
+        .thread_name("computation")
+        .build()
+        .expect("a runtime without drivers needs no file descriptor")
+});
+
 struct HostRuntime {
     start: Instant,
     panic_sender: mpsc::Sender<Box<dyn Any + Send>>,
@@ -113,5 +122,9 @@ impl Runtime for HostRuntime {
 
     fn spawn_background(&self, job: Box<dyn FnOnce() + Send>) {
         BACKGROUND_POOL.spawn_blocking(job);
+    }
+
+    fn spawn_computation(&self, job: Box<dyn FnOnce() + Send>) {
+        COMPUTATION_POOL.spawn_blocking(job);
     }
 }

@@ -53,6 +53,22 @@ impl SendQueue {
         }
     }
 
+    /// Moves all frames to a new queue. None of them may be partly written.
+    pub fn take_frames(&self) -> Self {
+        Self(self.0.take().into())
+    }
+
+    /// Does not wake the writer.
+    pub fn append_frames(&self, other: Self) {
+        let (state, other) = (&mut *self.0.borrow_mut(), other.0.into_inner());
+        if !other.segments.is_empty() {
+            state.segments.extend([state.tail.split().freeze()].into_iter().filter(|tail| !tail.is_empty()));
+            state.segments.extend(other.segments);
+        }
+        state.tail.extend_from_slice(&other.tail);
+        state.byte_count += other.byte_count;
+    }
+
     pub fn clear(&self) {
         self.0.take();
     }

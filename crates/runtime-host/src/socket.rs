@@ -10,6 +10,7 @@
 use std::cell::Cell;
 use std::io::{self, ErrorKind, IoSlice};
 use std::mem::{self, MaybeUninit};
+use std::os::fd::AsFd;
 use std::pin::Pin;
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::task::{Context, Poll, Waker, ready};
@@ -44,6 +45,7 @@ pub(crate) struct Socket {
     /// False during the handshake and during a large transfer.
     should_peek: bool,
     is_established: bool,
+    is_on_io_thread: bool,
 }
 
 pub(crate) struct SharedSocket {
@@ -71,13 +73,22 @@ impl Socket {
             peeked_bytes: 0,
             should_peek: false,
             is_established: false,
+            is_on_io_thread: false,
         })
     }
 
     /// From now on a flush can complete before the bytes are written, and the owner must flush whenever it is woken. It
     /// must also call [`Self::consume_peeked_input`] after a few messages without a reply.
     pub fn complete_handshake(&mut self) {
-        self.is_established = true;
+        self.is_established = !self.is_on_io_thread;
+    }
+
+    /// Registers the socket with the event loop of this thread instead. It then neither peeks nor delegates. Call it after
+    /// the flush of the handshake, and before [`Self::complete_handshake`].
+    pub fn move_to_io_thread(&mut self) -> io::Result<()> {
+        let stream = TcpStream::from_std(self.shared.stream.as_fd().try_clone_to_owned()?.into())?;
+        (self.shared, self.is_on_io_thread) = (Arc::new(SharedSocket { stream, output: Mutex::default() }), true);
+        Ok(())
     }
 
     /// Removes the input that was only peeked at, which lets the kernel acknowledge it.

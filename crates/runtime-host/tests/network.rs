@@ -97,6 +97,32 @@ fn payloads_of_all_sizes_are_multiplexed() {
 }
 
 #[test]
+fn bulk_calls_use_a_connection_of_their_own_that_is_replaced_when_it_stalls() {
+    run_test(async |mut cluster| {
+        let gateway = start_gateway(&mut cluster).await;
+        let _server = cluster.start_echo_node(REMOTE, Service::Chunk).await;
+        let client = HostNetwork::new(&cluster.directory, CLIENT).unwrap();
+        let call_bulk = |payload: &Bytes| client.call_bulk(REMOTE.into(), Service::Chunk, payload.clone(), TIMEOUT);
+        let create_payload = |length: usize| Bytes::from_iter((0..length).map(|index| (index % 251 + length) as u8));
+        let payloads = Vec::from_iter((0..23).flat_map(|power| [(1 << power) - 1, 1 << power, 3]).map(create_payload));
+        assert!(join_all(payloads.iter().map(call_bulk)).await.into_iter().eq(payloads.iter().cloned().map(Ok)));
+        let largest = create_payload(MAX_MESSAGE_BYTES);
+        let first = call_bulk(&largest);
+        sleep(Duration::from_millis(1)).await;
+        assert!(join_all([first, call_bulk(&largest)]).await == [Ok(largest.clone()), Ok(largest)]);
+
+        gateway.stall.notify_waiters();
+        let stalled_call = call_bulk(&payloads[0]);
+        call_node(&client, REMOTE, Service::Chunk).await.unwrap();
+        assert_eq!(stalled_call.await, Err(CallError::NoReply));
+        while call_bulk(&payloads[0]).await.is_err() {
+            sleep(Duration::from_millis(5)).await;
+        }
+        assert_eq!(gateway.preambles.borrow().len(), 3);
+    });
+}
+
+#[test]
 fn raft_packets_do_not_reach_a_node_that_accepts_no_connections() {
     run_test(async |cluster| {
         // This node does not listen, so no other connection can reach it.

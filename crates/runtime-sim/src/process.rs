@@ -182,9 +182,19 @@ impl Runtime for Process {
     }
 
     fn spawn_blocking(&self, job: Box<dyn FnOnce() + Send>) {
+        self.schedule_job(job, self.0.maximum_blocking_delay.get());
+    }
+
+    fn spawn_computation(&self, job: Box<dyn FnOnce() + Send>) {
+        self.schedule_job(job, DEFAULT_BLOCKING_DELAY);
+    }
+}
+
+impl Process {
+    fn schedule_job(&self, job: Box<dyn FnOnce() + Send>, maximum_delay: Duration) {
         let executor = &self.0.world.executor;
         let (process, job_id) = (self.clone(), executor.generate_id());
-        let delay = executor.borrow_random().generate_duration(self.0.maximum_blocking_delay.get());
+        let delay = executor.borrow_random().generate_duration(maximum_delay);
         self.0.blocking_jobs.borrow_mut().insert(job_id, job);
         executor.schedule_action(self.0.id, executor.get_time() + delay, move || {
             let job = process.0.blocking_jobs.borrow_mut().remove(&job_id);

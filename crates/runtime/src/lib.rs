@@ -60,6 +60,11 @@ pub trait Runtime {
     fn spawn_background(&self, job: Box<dyn FnOnce() + Send>) {
         self.spawn_blocking(job);
     }
+
+    /// Like [`Self::spawn_blocking`], for a short computation that a caller waits for. It never waits behind a hung disk.
+    fn spawn_computation(&self, job: Box<dyn FnOnce() + Send>) {
+        self.spawn_blocking(job);
+    }
 }
 
 pub type SharedRuntime = Rc<dyn Runtime>;
@@ -94,6 +99,17 @@ impl dyn Runtime {
         let (sender, receiver) = oneshot::channel();
         self.spawn_background(Box::new(move || drop(sender.send(job()))));
         async move { receiver.await.expect("a background job panicked") }
+    }
+
+    /// Like [`Self::run_blocking`], with [`Runtime::spawn_computation`].
+    pub fn run_computation<T, F>(&self, job: F) -> impl Future<Output = T> + use<T, F>
+    where
+        T: Send + 'static,
+        F: FnOnce() -> T + Send + 'static,
+    {
+        let (sender, receiver) = oneshot::channel();
+        self.spawn_computation(Box::new(move || drop(sender.send(job()))));
+        async move { receiver.await.expect("a computation panicked") }
     }
 
     /// Drops `future` if it has not completed after `timeout`. A future that is ready at once creates no timer.

@@ -159,6 +159,18 @@ pub trait Network {
         timeout: Duration,
     ) -> LocalBoxFuture<'static, Result<Bytes, CallError>>;
 
+    /// Like [`Self::call`], for a call of [`Plane::Data`] with a large request or reply. It is not ordered with other calls,
+    /// and does not delay them.
+    fn call_bulk(
+        &self,
+        destination: LoopAddress,
+        service: Service,
+        payload: Bytes,
+        timeout: Duration,
+    ) -> LocalBoxFuture<'static, Result<Bytes, CallError>> {
+        self.call(destination, service, payload, timeout)
+    }
+
     /// Queues a message that has no reply. It is dropped if the node is unreachable or the send queue is full.
     fn send_message(&self, destination: LoopAddress, service: Service, payload: Bytes);
 

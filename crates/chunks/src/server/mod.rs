@@ -320,14 +320,13 @@ impl ChunkServer {
         stored_lengths: Vec<u32>,
         mut body: Bytes,
     ) -> Option<Vec<Record>> {
-        let plain_bytes: usize = chunks.iter().map(ChunkId::get_length).sum();
-        let is_slow = body.len() < plain_bytes && plain_bytes >= BLOCKING_VERIFICATION_BYTES;
+        let is_large = chunks.iter().map(ChunkId::get_length).sum::<usize>() >= BLOCKING_VERIFICATION_BYTES;
         let verify_body = move || {
             let take_record = |(chunk, length)| Record::from_stored_bytes(chunk, take_bytes(&mut body, length)?);
             let records: Option<Vec<_>> = chunks.into_iter().zip(stored_lengths).map(take_record).collect();
             records.filter(|_| body.is_empty())
         };
-        if is_slow { self.runtime.run_blocking(verify_body).await } else { verify_body() }
+        if is_large { self.runtime.run_computation(verify_body).await } else { verify_body() }
     }
 
     async fn read_chunk(&self, chunk: ChunkId, range: Range<usize>) -> Option<Record> {

@@ -38,6 +38,8 @@ const INITIAL_LATENCY: Duration = Duration::from_secs(1);
 const PROMOTION_RATIO: usize = 8;
 /// A reply can exceed its predicted size by one part in this many.
 const PREDICTION_MARGIN_DIVISOR: u64 = 4;
+/// A node that needs no credit reports the pieces that arrive within this time together.
+const DRAINING_REPORT_DELAY: Duration = Duration::from_millis(3);
 const PROBE_TIMEOUT: Duration = Duration::from_secs(5);
 const PROBE_RETRY_DELAY: Duration = Duration::from_secs(2);
 
@@ -255,7 +257,8 @@ impl Link {
         let runtime = &self.replicas.runtime;
         self.changed.notified().await;
         loop {
-            runtime.yield_now().await;
+            let is_draining = self.state.borrow().is_draining();
+            if is_draining { runtime.sleep(DRAINING_REPORT_DELAY) } else { runtime.yield_now() }.await;
             let report = self.create_report();
             let is_idle = report.demands.is_empty() && report.spent_bytes == report.released_bytes;
             if let Some(grant) = self.send_report(report).await {
@@ -319,6 +322,11 @@ impl Link {
 }
 
 impl LinkState {
+    /// Whether pieces are in flight, and no download waits for credit.
+    fn is_draining(&self) -> bool {
+        self.queue.is_empty() && self.released_bytes < self.spent_bytes
+    }
+
     fn get_reply_time(&self, source: NodeId, send_time: Duration) -> Option<Duration> {
         self.clocks.get(&source)?.get_arrival_time(send_time)?.checked_add(self.estimate?.request_margin)
     }

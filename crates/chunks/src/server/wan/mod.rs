@@ -173,7 +173,7 @@ impl Wan {
             let data = if parts.len() == 1 { parts.remove(0) } else { parts.concat().into() };
             (ChunkId::compute(&data) == chunk).then_some(data)
         };
-        if chunk.is_small() { verify_parts() } else { self.replicas.runtime.run_blocking(verify_parts).await }
+        if chunk.is_small() { verify_parts() } else { self.replicas.runtime.run_computation(verify_parts).await }
     }
 }
 

@@ -56,9 +56,10 @@ pub async fn encode_parts(runtime: &SharedRuntime, ranges: Vec<Bytes>, byte_limi
         stored: compress_if_useful(runtime, &data).await.unwrap_or(data),
     };
     let (mut parts, mut free_bytes) = (join_all(ranges.iter().cloned().map(&encode_part)).await, byte_limit.max(1));
-    for (part, data) in parts.iter_mut().zip(ranges) {
+    for (index, (part, data)) in parts.iter_mut().zip(ranges).enumerate() {
         if part.stored.len() > free_bytes {
-            let length = (data.len() * free_bytes / part.stored.len()).next_multiple_of(BLOCK_BYTES);
+            let block_count = data.len() * free_bytes / part.stored.len() / BLOCK_BYTES;
+            let length = block_count.max(usize::from(index == 0)) * BLOCK_BYTES;
             *part = encode_part(data.slice(..length.min(data.len()))).await;
             free_bytes = 0;
         }

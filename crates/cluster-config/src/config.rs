@@ -20,6 +20,7 @@
 //! address = "10.0.0.10:7100"
 //! data_address = "10.0.0.10:7101"
 //! data_directory = "/var/lib/pandofs" # optional
+//! chunk_directories = ["/disk1/pandofs"] # optional
 //! rack = "a1"                         # optional, for all nodes of the site or none
 //!
 //! [[added_nodes.austin]]              # appended by `pandofs node add`, with the keys of a node
@@ -103,6 +104,9 @@ pub struct NodeConfig {
     pub data_address: String,
     /// Relative to the cluster directory unless it is absolute. The default is `data/NAME`.
     pub data_directory: Option<PathBuf>,
+    /// Further directories for file data, each on a disk of its own. They are relative like `data_directory`.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub chunk_directories: Vec<PathBuf>,
     /// Nodes that can fail together. A site keeps the replicas of each shard and chunk in different racks.
     pub rack: Option<String>,
     /// Set by `pandofs node add` if an earlier node has one of these addresses, and was removed.
@@ -147,9 +151,9 @@ impl ClusterConfig {
     }
 
     /// # Panics
-    /// If a `data_directory` is not UTF-8.
+    /// If a directory is not UTF-8.
     pub fn to_toml(&self) -> String {
-        toml::to_string(self).expect("data_directory is UTF-8")
+        toml::to_string(self).expect("the directories are UTF-8")
     }
 
     pub fn to_layout(&self) -> Layout {

@@ -181,6 +181,10 @@ impl ClusterDirectory {
         self.path.join(node.data_directory.clone().unwrap_or_else(|| Path::new("data").join(&node.name)))
     }
 
+    pub fn list_chunk_directories(&self, node: NodeId) -> Vec<PathBuf> {
+        self.get_node(node).chunk_directories.iter().map(|directory| self.path.join(directory)).collect()
+    }
+
     /// A fingerprint of the first certificate authority, which distinguishes this cluster from all others. A restore adds a suffix.
     pub fn load_cluster_id(&self) -> Result<String, ClusterError> {
         let authority = self.load_authority_certificate()?;

@@ -221,6 +221,8 @@ impl Validator {
             self.check_unique(address_path, "address", address)?;
         }
         let is_empty = node.data_directory.as_ref().is_some_and(|directory| directory.as_os_str().is_empty());
-        check_value(!is_empty, &format!("{path}.data_directory"), || "data_directory is empty".into())
+        check_value(!is_empty, &format!("{path}.data_directory"), || "data_directory is empty".into())?;
+        let is_empty = node.chunk_directories.iter().any(|directory| directory.as_os_str().is_empty());
+        check_value(!is_empty, &format!("{path}.chunk_directories"), || "chunk_directories has an empty path".into())
     }
 }

@@ -29,6 +29,7 @@ impl DevCluster {
             address: format!("{name}.invalid:1"),
             data_address: format!("{name}.invalid:2"),
             data_directory: None,
+            chunk_directories: Vec::new(),
             rack: None,
             reuses_addresses: false,
             name,

@@ -154,6 +154,7 @@ impl Launcher<'_> {
             address: to_loopback_address(self.get_port(node, Plane::Metadata)).to_string(),
             data_address: to_loopback_address(self.get_port(node, Plane::Data)).to_string(),
             data_directory: None,
+            chunk_directories: Vec::new(),
             rack: self.state.settings.format_rack_name(node),
             reuses_addresses: false,
         }

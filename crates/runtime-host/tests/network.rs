@@ -413,6 +413,7 @@ fn a_process_whose_nodes_are_all_gone_finds_a_new_one_in_the_cluster_file() {
             address,
             data_address,
             data_directory: None,
+            chunk_directories: Vec::new(),
             rack: None,
             reuses_addresses: false,
         };
@@ -437,6 +438,7 @@ fn a_node_finds_an_added_node_through_another_site_but_adopts_only_the_map_of_it
             address,
             data_address,
             data_directory: None,
+            chunk_directories: Vec::new(),
             rack: None,
             reuses_addresses: false,
         };

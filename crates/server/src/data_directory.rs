@@ -54,9 +54,16 @@ impl NodeIdentity {
     }
 }
 
-/// Makes the data directory of the stopped `node`, which is from a backup, belong to the restored `cluster`.
+/// Makes the directories of the stopped `node`, which are from a backup, belong to the restored `cluster`.
 pub fn adopt_data_directory(cluster: &ClusterDirectory, node: NodeId) -> Result<(), ServerError> {
-    let (path, identity) = (cluster.get_data_directory(node), NodeIdentity::load(cluster, node)?);
+    adopt_directory(cluster, node, cluster.get_data_directory(node))?;
+    let mut paths =
+        cluster.list_chunk_directories(node).into_iter().filter(|path| path.join(IDENTITY_FILE_NAME).exists());
+    paths.try_for_each(|path| adopt_directory(cluster, node, path))
+}
+
+fn adopt_directory(cluster: &ClusterDirectory, node: NodeId, path: PathBuf) -> Result<(), ServerError> {
+    let identity = NodeIdentity::load(cluster, node)?;
     let refuse = |reason: String| ServerError::DataDirectory { path: path.clone(), reason };
     let (first_id, identity_path) = (get_first_cluster_id(&identity.cluster_id), path.join(IDENTITY_FILE_NAME));
     if first_id == identity.cluster_id {

@@ -72,6 +72,13 @@ impl DiskMonitor {
         Arc::new(Watched { inner: disk, recorder })
     }
 
+    /// Makes a disk that the node runs without count as failing until the node stops.
+    pub fn record_absent_disk(&self, role: DiskRole, cause: String) {
+        let last_error = Some((Instant::now(), cause));
+        let state = CallState { error_count: 1, last_error, has_unrepaired_write: true, ..CallState::default() };
+        lock_state(&self.0).push(Arc::new(CallRecorder { role, state: state.into() }));
+    }
+
     pub fn get_health(&self) -> DiskHealth {
         self.get_health_at(Instant::now())
     }

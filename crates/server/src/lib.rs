@@ -7,6 +7,7 @@
 mod accepted_loss;
 mod balancer;
 #[cfg(feature = "production")]
+mod chunk_directories;
 mod data_directory;
 mod disk_health;
 mod founding;

@@ -93,13 +93,24 @@ pub fn start_metadata_loop(resources: LoopResources, options: NodeOptions) -> Re
 }
 
 /// Recovers the chunks of the node and serves them for as long as the runtime runs.
-pub async fn start_data_plane(resources: LoopResources) -> Result<Rc<ChunkServer>, ServerError> {
+pub async fn start_data_plane(
+    resources: LoopResources,
+    further_disks: Vec<Arc<dyn Disk>>,
+) -> Result<Rc<ChunkServer>, ServerError> {
     let LoopResources { address, layout, runtime, engine_runtime, network, disk, engine, .. } = resources;
     let database = Database::new(engine_runtime, engine.clone());
     runtime.spawn(run_scrub(runtime.clone(), engine, ScrubbedTables::ChunkIndex));
     let (router, site) = (ShardRouter::new(runtime.clone(), network.clone(), layout.clone()), address.node.site);
     let epoch_source: EpochSource = Rc::new(move |epoch| Box::pin(find_attachment_epoch(router.clone(), site, epoch)));
-    ChunkServer::start(runtime, network, layout, address.node, disk, database, epoch_source)
-        .await
-        .map_err(ServerError::DataPlane)
+    ChunkServer::start(
+        runtime,
+        network,
+        layout,
+        address.node,
+        [vec![disk], further_disks].concat(),
+        database,
+        epoch_source,
+    )
+    .await
+    .map_err(ServerError::DataPlane)
 }

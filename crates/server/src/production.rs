@@ -22,6 +22,7 @@ use pandofs_storage::{LsmEngine, LsmOptions};
 use pandofs_transport::{LoopAddress, NodeId, Plane, Request, Role, Service};
 use tokio::sync::{Barrier, SetOnce};
 
+use crate::chunk_directories::{ChunkDirectory, open_chunk_directories};
 use crate::data_directory::{DataDirectory, NodeIdentity, attach_path};
 use crate::planes::create_engine_options;
 use crate::shutdown::shut_down_on_sigterm;
@@ -33,14 +34,18 @@ const STACK_BYTES: usize = 8 << 20;
 /// Runs `node` until one of its event loops fails. Succeeds after SIGTERM.
 pub fn run_node(cluster: &ClusterDirectory, node: NodeId) -> Result<(), ServerError> {
     cluster.get_credential_files(Role::Node(node)).check_certificate().map_err(HostError::from)?;
-    let directory = DataDirectory::open(&cluster.get_data_directory(node), &NodeIdentity::load(cluster, node)?)?;
+    let identity = NodeIdentity::load(cluster, node)?;
+    let directory = DataDirectory::open(&cluster.get_data_directory(node), &identity)?;
+    let (disk_monitor, paths) = (Arc::default(), cluster.list_chunk_directories(node));
+    let chunk_directories = open_chunk_directories(&paths, &identity, &disk_monitor)?;
     cluster.load_revocation_file(&cluster.get_data_directory(node)).map_err(HostError::from)?;
     let metadata_loop_count = cluster.get_layout().event_loop_count;
     let host = NodeHost {
         cluster,
         node,
         directory,
-        disk_monitor: Arc::default(),
+        chunk_directories,
+        disk_monitor,
         data_plane_started: Barrier::new(usize::from(metadata_loop_count) + 1),
         handover_ended: Barrier::new(metadata_loop_count.into()),
         result: SetOnce::new(),
@@ -63,6 +68,7 @@ struct NodeHost<'a> {
     cluster: &'a ClusterDirectory,
     node: NodeId,
     directory: DataDirectory,
+    chunk_directories: Vec<ChunkDirectory>,
     disk_monitor: Arc<DiskMonitor>,
     data_plane_started: Barrier,
     handover_ended: Barrier,
@@ -123,7 +129,8 @@ impl NodeHost<'_> {
 
     async fn serve_data(&self, runtime: SharedRuntime, queues: LoopQueues) -> Result<(), ServerError> {
         let resources = self.open_resources(runtime, Plane::Data, queues).await?;
-        let _running = (resources.network.clone(), start_data_plane(resources).await?);
+        let further_disks = self.chunk_directories.iter().map(|directory| directory.disk.clone()).collect();
+        let _running = (resources.network.clone(), start_data_plane(resources, further_disks).await?);
         self.data_plane_started.wait().await;
         pending().await
     }

@@ -16,8 +16,9 @@ use std::time::Duration;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use pandofs_transport::{MapChange, NodeId, NodeState, REPLICA_COUNT, ShardRouter, SiteMap};
 
+use super::background_pacer::BackgroundPacer;
 use super::index::{Cursor, RecordRow};
-use super::repair::{REPAIR_CONCURRENCY, Repair};
+use super::repair::{REPAIR_BYTES_PER_SECOND, REPAIR_CONCURRENCY, Repair};
 use super::segment::get_io_cost;
 use super::store::Store;
 use crate::ChunkError;
@@ -26,8 +27,6 @@ use crate::placement::{list_members, place_chunk};
 use crate::protocol::MAX_BATCH_LENGTH;
 use crate::replicas::Replicas;
 
-/// What one node sends.
-const BYTES_PER_SECOND: u64 = 64 << 20;
 /// The pause after each batch of probes.
 const BATCH_DELAY: Duration = Duration::from_millis(2);
 const POLL_INTERVAL: Duration = Duration::from_secs(1);
@@ -39,6 +38,7 @@ pub struct Balancer {
     store: Rc<Store>,
     replicas: Rc<Replicas>,
     repair: Rc<Repair>,
+    pacer: RefCell<BackgroundPacer>,
     /// The epoch of the chunk nodes for which the last pass has reached all nodes.
     balanced_epoch: Cell<Option<u64>>,
     /// The epoch of the last pass and the nodes that it has not reached. `None` while a pass runs.
@@ -52,6 +52,7 @@ impl Balancer {
             store,
             replicas,
             repair,
+            pacer: RefCell::new(BackgroundPacer::new(REPAIR_BYTES_PER_SECOND)),
             balanced_epoch: Cell::new(None),
             last_pass: RefCell::default(),
         });
@@ -207,8 +208,13 @@ impl Balancer {
                     self.repair.send_replica(chunk, node, placement_epoch).await?.then_some(chunk),
                 ))
             };
-            held.extend(stream::iter(group).map(send_chunk).buffered(REPAIR_CONCURRENCY).try_concat().await?);
-            self.store.limit_rate(group.iter().map(|(chunk, _)| get_io_cost(chunk)).sum(), BYTES_PER_SECOND).await;
+            let send_group = async {
+                let result = stream::iter(group).map(send_chunk).buffered(REPAIR_CONCURRENCY).try_concat().await;
+                // A refusal is fast, and would pass for the speed of an idle node.
+                let sent_bytes = result.iter().flatten().map(get_io_cost).sum();
+                (result, sent_bytes)
+            };
+            held.extend(self.store.run_paced_step(&self.pacer, send_group).await?);
         }
         Ok(held)
     }

@@ -3,7 +3,7 @@
 //! | Key | Value |
 //! |---|---|
 //! | 0 | the format version |
-//! | 1 | the position up to which the segments are indexed |
+//! | 1 | the greatest end of a record that has been indexed |
 //! | 2, chunk id | the position of the chunk's record, the last epoch in which the chunk was used, and its stored length if it is compressed |
 //! | 3, chunk id, height | an epoch; the site holds this subtree, and no sweep up to that epoch frees any of it |
 //! | 4, node index, position | a chunk id; that node should hold the chunk too, and has failed to confirm it |
@@ -11,11 +11,13 @@
 //! | 6, position | the chunk id whose row 2 has this position |
 //! | 7 | the highest epoch that this node has seen |
 //! | 8 | the position at which the scrub continues |
-//! | 9 | the position up to which the other replicas have confirmed the records, or have rows 4 |
+//! | 9 | in version 1, instead of rows 12: the position from which on no record has been probed |
 //! | 10 | the site map of the last balancing pass |
+//! | 11, segment | the offset up to which this segment, which can still grow, is indexed |
+//! | 12, segment | the offsets of the records for which the other replicas have not been probed |
 //!
-//! A checkpoint is atomic, and the rows of a record are written together with row 1. So recovery restores them by
-//! indexing the segments from that position on. Rows 3 are a cache, which a crash may shorten.
+//! A checkpoint is atomic, and the rows of a record are written together with rows 1, 5 and 11. So recovery restores them by
+//! indexing what follows rows 1 and 11, and the segments without a row 5. Rows 3 are a cache, which a crash may shorten.
 
 use std::cell::Cell;
 use std::collections::BTreeMap;
@@ -38,7 +40,7 @@ use super::segment::Position;
 use crate::chunk::{ChunkId, Fingerprint};
 use crate::protocol::{MAX_BATCH_LENGTH, Subtree};
 
-const FORMAT_VERSION: u8 = 1;
+const FORMAT_VERSION: u8 = 2;
 const VERSION_KEY: [u8; 1] = [0];
 const END_KEY: [u8; 1] = [1];
 const RECORD_PREFIX: u8 = 2;
@@ -50,6 +52,8 @@ const EPOCH_KEY: [u8; 1] = [7];
 const SCRUB_KEY: [u8; 1] = [8];
 const CONFIRMED_KEY: [u8; 1] = [9];
 const MAP_KEY: [u8; 1] = [10];
+const OPEN_PREFIX: u8 = 11;
+const UNPROBED_PREFIX: u8 = 12;
 /// Bounds the rows in memory, and the segment bytes that recovery reads.
 const CHECKPOINT_INTERVAL: Duration = Duration::from_secs(5);
 
@@ -127,8 +131,8 @@ fn encode_unconfirmed_key(peer: NodeId, position: Position) -> Vec<u8> {
     encode_key(UNCONFIRMED_PREFIX, &[&peer.index.to_be_bytes(), &position.to_bytes()])
 }
 
-fn encode_segment_key(segment: u64) -> Vec<u8> {
-    encode_key(SEGMENT_PREFIX, &[&segment.to_be_bytes()])
+fn encode_segment_key(prefix: u8, segment: u64) -> Vec<u8> {
+    encode_key(prefix, &[&segment.to_be_bytes()])
 }
 
 fn encode_position_key(position: Position) -> Vec<u8> {
@@ -152,20 +156,34 @@ impl Index {
             tracing::warn!("the chunk index is damaged, so it is rebuilt from the segments");
             table.clear();
         }
-        match table.get(&VERSION_KEY).as_deref() {
-            None => table.put(VERSION_KEY, [FORMAT_VERSION]),
+        let version = table.get(&VERSION_KEY);
+        match version.as_deref() {
+            None | Some([1]) => table.put(VERSION_KEY, [FORMAT_VERSION]),
             Some([FORMAT_VERSION]) => {}
             Some(version) => {
                 return Err(io::Error::other(format!(
-                    "the chunk index has format version {version:?}, but this build supports only {FORMAT_VERSION}"
+                    "the chunk index has format version {version:?}, but this build supports only 1 to {FORMAT_VERSION}"
                 )));
             }
         }
         let epoch = Cell::new(table.get(&EPOCH_KEY).and_then(|value| decode(&value).ok()).unwrap_or(0));
-        Ok(Self { database, table, epoch, changed: Notify::new(), checkpoint: Mutex::default() })
+        let index = Self { database, table, epoch, changed: Notify::new(), checkpoint: Mutex::default() };
+        if version.as_deref() == Some(&[1]) {
+            index.convert_confirmed_position();
+        }
+        Ok(index)
     }
 
-    /// The position after the last indexed record.
+    fn convert_confirmed_position(&self) {
+        let confirmed: Position = self.get_row(&CONFIRMED_KEY).unwrap_or_default();
+        for (segment, _) in self.list_segments().into_iter().filter(|(segment, _)| *segment >= confirmed.segment) {
+            let start = confirmed.max(Position { segment, offset: 0 });
+            self.put_row(&encode_segment_key(UNPROBED_PREFIX, segment), &(start.offset..u64::MAX));
+        }
+        self.delete_row(&CONFIRMED_KEY);
+    }
+
+    /// A position after all indexed records.
     pub fn get_end(&self) -> Position {
         self.get_row(&END_KEY).unwrap_or_default()
     }
@@ -197,12 +215,20 @@ impl Index {
         self.put_row(&SCRUB_KEY, &position);
     }
 
-    pub fn get_confirmed_position(&self) -> Position {
-        self.get_row(&CONFIRMED_KEY).unwrap_or_default()
+    /// Each lies within one segment.
+    pub fn list_unprobed_ranges(&self) -> Vec<Range<Position>> {
+        let to_positions =
+            |(segment, Range { start, end })| Position { segment, offset: start }..Position { segment, offset: end };
+        self.list_segment_rows(UNPROBED_PREFIX).into_iter().map(to_positions).collect()
     }
 
-    pub fn set_confirmed_position(&self, position: Position) {
-        self.put_row(&CONFIRMED_KEY, &position);
+    /// The other replicas of the records of its segment before `position` have confirmed them, or have rows 4.
+    pub fn mark_probed(&self, position: Position) {
+        let key = encode_segment_key(UNPROBED_PREFIX, position.segment);
+        match self.get_row::<Range<u64>>(&key).filter(|unprobed| position.offset < unprobed.end) {
+            Some(unprobed) => self.put_row(&key, &(position.offset..unprobed.end)),
+            None => self.delete_row(&key),
+        }
     }
 
     pub fn find_record(&self, chunk: &ChunkId) -> Option<RecordRow> {
@@ -223,9 +249,9 @@ impl Index {
         Some(row.epoch)
     }
 
-    /// Adds durable records of one segment, which follow all indexed ones. Their chunks are distinct, and have no record.
+    /// Adds durable records of one segment, which follow its indexed ones. Their chunks are distinct, and have no record.
     pub fn add_records(&self, records: &[RecordLocation], epoch: u64) {
-        let Some(last) = records.last() else { return };
+        let (Some(first), Some(last)) = (records.first(), records.last()) else { return };
         for &RecordLocation { chunk, position, stored_length } in records {
             let compressed_length = (stored_length < chunk.length).then_some(stored_length);
             self.table.insert(encode_record_key(&chunk), RecordRow { position, epoch, compressed_length }.encode());
@@ -236,13 +262,33 @@ impl Index {
             usage.written_bytes += byte_count;
             usage.live_bytes += byte_count;
         });
-        self.put_row(&END_KEY, &last.get_end());
+        let key = encode_segment_key(UNPROBED_PREFIX, last.position.segment);
+        let start = self.get_row(&key).map_or(first.position.offset, |unprobed: Range<u64>| unprobed.start);
+        self.put_row(&key, &(start..last.get_end().offset));
+        self.extend_segment(last.get_end());
     }
 
-    /// Accounts for a record that follows all indexed ones, and that nothing refers to.
+    /// Accounts for a record that follows the indexed ones of its segment, and that nothing refers to.
     pub fn add_dead_record(&self, location: RecordLocation) {
         self.update_segment(location.position.segment, |usage| usage.written_bytes += location.get_byte_count());
-        self.put_row(&END_KEY, &location.get_end());
+        self.extend_segment(location.get_end());
+    }
+
+    fn extend_segment(&self, end: Position) {
+        self.put_row(&encode_segment_key(OPEN_PREFIX, end.segment), &end.offset);
+        if end > self.get_end() {
+            self.put_row(&END_KEY, &end);
+        }
+    }
+
+    /// Call once all acknowledged records of `segment` are indexed, and no further one will follow.
+    pub fn close_segment(&self, segment: u64) {
+        self.delete_row(&encode_segment_key(OPEN_PREFIX, segment));
+    }
+
+    /// The segments that have not been closed, each with the offset up to which it is indexed.
+    pub fn list_open_segments(&self) -> Vec<(u64, u64)> {
+        self.list_segment_rows(OPEN_PREFIX)
     }
 
     /// Returns whether `chunk` had a record.
@@ -282,21 +328,27 @@ impl Index {
 
     /// The segments, in ascending order.
     pub fn list_segments(&self) -> Vec<(u64, SegmentUsage)> {
-        let rows = self.table.scan(&KeyRange::with_prefix([SEGMENT_PREFIX]), ScanLimit::UNLIMITED);
+        self.list_segment_rows(SEGMENT_PREFIX)
+    }
+
+    fn list_segment_rows<T: DeserializeOwned>(&self, prefix: u8) -> Vec<(u64, T)> {
+        let rows = self.table.scan(&KeyRange::with_prefix([prefix]), ScanLimit::UNLIMITED);
         let decode_row = |key: &[u8], value| Some((u64::from_be_bytes(*key.last_chunk()?), decode(value).ok()?));
         rows.iter().filter_map(|(key, value)| decode_row(key, value)).collect()
     }
 
     /// Adds the row of `segment` if it is missing.
     pub fn update_segment(&self, segment: u64, update: impl FnOnce(&mut SegmentUsage)) {
-        let key = encode_segment_key(segment);
+        let key = encode_segment_key(SEGMENT_PREFIX, segment);
         let mut usage = self.get_row(&key).unwrap_or_default();
         update(&mut usage);
         self.put_row(&key, &usage);
     }
 
     pub fn remove_segment(&self, segment: u64) {
-        self.delete_row(&encode_segment_key(segment));
+        for prefix in [SEGMENT_PREFIX, OPEN_PREFIX, UNPROBED_PREFIX] {
+            self.delete_row(&encode_segment_key(prefix, segment));
+        }
     }
 
     pub fn is_complete(&self, subtree: &Subtree, epoch: u64) -> bool {

@@ -1,8 +1,10 @@
 //! The chunk server of one node: request validation and dispatch.
 
 mod announcement;
+mod background_pacer;
 mod balance;
 mod compaction;
+mod disks;
 mod epoch_check;
 mod expected_space;
 mod forwarding;
@@ -19,6 +21,7 @@ mod store;
 mod sweep;
 mod wan;
 mod write_queue;
+mod write_scheduler;
 
 use std::io;
 use std::ops::Range;
@@ -72,19 +75,19 @@ pub struct ChunkServer {
 
 impl ChunkServer {
     /// Recovers the index, registers the services of the data plane on `network`, and starts the
-    /// background tasks. `disk` and `database` belong to this server alone; it writes the checkpoints itself.
+    /// background tasks. `disks` and `database` belong to this server alone; it writes the checkpoints itself.
     pub async fn start(
         runtime: SharedRuntime,
         network: SharedNetwork,
         layout: Rc<Layout>,
         node: NodeId,
-        disk: Arc<dyn Disk>,
+        disks: Vec<Arc<dyn Disk>>,
         database: Rc<Database>,
         epoch_source: EpochSource,
     ) -> io::Result<Rc<Self>> {
         network.get_map_cache().set_own_site(node.site);
         let replicas = Replicas::new(runtime.clone(), network.clone(), layout.clone(), node.site, Service::ChunkPeer);
-        let store = Store::open(runtime.clone(), replicas.membership.clone(), node, disk, database).await?;
+        let store = Store::open(runtime.clone(), replicas.membership.clone(), node, disks, database).await?;
         if let Some(map) = store.index.find_map() {
             replicas.membership.publish_map(node.site, Rc::new(map));
         }
@@ -94,6 +97,7 @@ impl ChunkServer {
         runtime.spawn(repair.clone().run_first_probes());
         runtime.spawn(compaction::run_compaction(store.clone(), repair.clone()));
         runtime.spawn(scrub::run_scrub(store.clone(), repair.clone(), balancer.clone()));
+        runtime.spawn(scrub::check_failed_disks(store.clone(), repair.clone()));
         let wan = Wan::start(node, store.clone(), replicas.clone());
         let (shipping, incarnation) =
             (Shipping::new(store.clone(), replicas.clone(), wan.clone()), runtime.generate_random());
@@ -232,7 +236,7 @@ impl ChunkServer {
             Request::Ping => Reply::Done,
             Request::CheckPeers { chunk } => to_reply(self.replicas.check_peers(&chunk)),
             Request::GetUsage => {
-                self.store.get_usage().await.map_or(Reply::Failed(ChunkError::Unavailable), Reply::Usage)
+                self.store.disks.get_usage().await.map_or(Reply::Failed(ChunkError::Unavailable), Reply::Usage)
             }
             Request::Put { chunks, stored_lengths, .. } => {
                 let records = self.verify_records(chunks, stored_lengths, body).await.ok_or(CallError::Rejected)?;

@@ -11,6 +11,7 @@
 
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
+use std::ops::{Range, RangeInclusive};
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -36,6 +37,8 @@ use crate::single_flight::SingleFlight;
 const REPAIR_DELAY: Duration = Duration::from_secs(2);
 /// The chunks in memory for all repairs together.
 pub const REPAIR_CONCURRENCY: usize = 16;
+/// What one node copies beside much other work, and when it is idle.
+pub const REPAIR_BYTES_PER_SECOND: RangeInclusive<u64> = 64 << 20..=1 << 30;
 /// Further repairs of local replicas are dropped. A later read requests them again.
 const MAX_QUEUED_REPAIR_COUNT: usize = 1024;
 
@@ -165,21 +168,23 @@ impl Repair {
     pub async fn run_first_probes(self: Rc<Self>) {
         let index = &self.store.index;
         loop {
-            let (mut position, end) = (index.get_confirmed_position(), index.get_end());
+            let ranges = index.list_unprobed_ranges();
             let start_time = self.replicas.runtime.get_monotonic_time();
             let restamped_chunks = self.store.restamped_chunks.take();
-            if position >= end && restamped_chunks.is_empty() {
+            if ranges.is_empty() && restamped_chunks.is_empty() {
                 self.probed_until.set(None);
                 self.store.records_added.notified().await;
                 continue;
             }
             self.probed_until.update(|time| time.or(Some(start_time)));
             self.replicas.runtime.sleep(REPAIR_DELAY).await;
-            while position < end {
-                let records = index.list_records(position..end);
-                self.probe_peers(&records, None).await;
-                position = records.get(MAX_BATCH_LENGTH - 1).map_or(end, |(_, position)| position.get_next());
-                index.set_confirmed_position(position);
+            for Range { start: mut position, end } in ranges {
+                while position < end {
+                    let records = index.list_records(position..end);
+                    self.probe_peers(&records, None).await;
+                    position = records.get(MAX_BATCH_LENGTH - 1).map_or(end, |(_, position)| position.get_next());
+                    index.mark_probed(position);
+                }
             }
             for chunks in restamped_chunks.chunks(MAX_BATCH_LENGTH) {
                 let records = chunks.iter().filter_map(|chunk| Some((*chunk, index.find_record(chunk)?)));

@@ -1,5 +1,6 @@
-//! Predicts from the recent appends whether the disk is about to be full.
+//! Predicts from the recent appends whether the disks are about to be full.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 const SAMPLE_INTERVAL: Duration = Duration::from_secs(5);
@@ -10,11 +11,15 @@ const FORECAST_TIME: Duration = Duration::from_secs(90);
 pub struct SpaceForecast {
     /// A time, and the bytes that were available then.
     sample: Option<(Duration, u64)>,
+    /// By disk index, at its last append.
+    available_bytes: BTreeMap<usize, u64>,
     filling_until: Duration,
 }
 
 impl SpaceForecast {
-    pub fn record_usage(&mut self, now: Duration, available_bytes: u64) {
+    pub fn record_usage(&mut self, now: Duration, disk_index: usize, disk_bytes: u64) {
+        self.available_bytes.insert(disk_index, disk_bytes);
+        let available_bytes = self.available_bytes.values().fold(0, |sum: u64, &bytes| sum.saturating_add(bytes));
         let (time, earlier_bytes) = *self.sample.get_or_insert((now, available_bytes));
         if now >= time + SAMPLE_INTERVAL {
             let bytes_per_second = earlier_bytes.saturating_sub(available_bytes) / (now - time).as_secs();

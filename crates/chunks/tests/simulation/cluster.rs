@@ -102,6 +102,8 @@ pub struct Cluster {
     /// What the metadata of a site would say.
     pub collection_epoch: Rc<Cell<u64>>,
     storage: BTreeMap<NodeId, (SimulatedDisk, Arc<MemoryEngine>)>,
+    /// Used from the next start of each node on.
+    pub further_disks: RefCell<BTreeMap<NodeId, Vec<SimulatedDisk>>>,
     processes: RefCell<BTreeMap<NodeId, Process>>,
 }
 
@@ -116,6 +118,7 @@ impl Cluster {
             client_traffic: Rc::default(),
             server_traffic: Rc::default(),
             collection_epoch: Rc::default(),
+            further_disks: RefCell::default(),
             processes: RefCell::default(),
         };
         for &node in cluster.storage.keys() {
@@ -145,9 +148,11 @@ impl Cluster {
         });
         self.processes.borrow_mut().insert(node, process);
         let (disk, database) = (self.get_disk(node).to_shared(), Database::new(runtime.clone(), engine));
+        let mut disks = vec![disk];
+        disks.extend(self.further_disks.borrow().get(&node).into_iter().flatten().map(SimulatedDisk::to_shared));
         let site_epoch = self.collection_epoch.clone();
         let epoch_source: EpochSource = Rc::new(move |_| Box::pin(std::future::ready(Some(site_epoch.get()))));
-        ChunkServer::start(runtime, network, self.layout.clone(), node, disk, database, epoch_source).await.map(drop)
+        ChunkServer::start(runtime, network, self.layout.clone(), node, disks, database, epoch_source).await.map(drop)
     }
 
     pub fn get_process(&self, node: NodeId) -> Process {

@@ -9,5 +9,6 @@ mod disk_faults;
 mod durability;
 mod editor;
 mod limited_links;
+mod several_disks;
 mod shipping;
 mod spares;

@@ -59,6 +59,9 @@ pub struct AddCommand {
     /// Absolute, or relative to the node's cluster directory [default: data/NAME]
     #[arg(long, value_name = "DIR")]
     data_directory: Option<PathBuf>,
+    /// A further directory for file data, on a disk of its own; can be repeated
+    #[arg(long = "chunk-directory", value_name = "DIR")]
+    chunk_directories: Vec<PathBuf>,
     /// Required if the other nodes of the site have racks
     #[arg(long, value_name = "NAME")]
     rack: Option<String>,
@@ -141,7 +144,7 @@ fn is_reusing_addresses(cluster: &ClusterDirectory, site: SiteId, name: &str, ad
 
 impl AddCommand {
     fn run(self) -> Result<()> {
-        let Self { cluster, site, name, address, data_address, data_directory, rack } = self;
+        let Self { cluster, site, name, address, data_address, data_directory, chunk_directories, rack } = self;
         let mut cluster = cluster.load_exclusive()?;
         // A client refuses a site that lacks several nodes of its cluster file.
         let unregistered_names = check_cluster_file(&cluster, &site)?;
@@ -150,7 +153,15 @@ impl AddCommand {
         }
         let reuses_addresses =
             is_reusing_addresses(&cluster, cluster.find_site(&site)?, &name, [&address, &data_address])?;
-        let config = NodeConfig { name: name.clone(), address, data_address, data_directory, rack, reuses_addresses };
+        let config = NodeConfig {
+            name: name.clone(),
+            address,
+            data_address,
+            data_directory,
+            chunk_directories,
+            rack,
+            reuses_addresses,
+        };
         let node =
             cluster.append_node(cluster.find_site(&site)?, &config).with_context(|| format!("cannot add {name}"))?;
         change_map(&cluster, node, &config.create_addition(node.index))

@@ -30,6 +30,7 @@ impl TestCluster {
                 address: reserve_address(),
                 data_address: reserve_address(),
                 data_directory: None,
+                chunk_directories: Vec::new(),
                 rack: None,
                 reuses_addresses: false,
             });

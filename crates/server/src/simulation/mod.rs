@@ -235,7 +235,8 @@ impl SimulatedCluster {
         let (is_log_corrupted, started_loops) = (storage.has_corrupted_log(), self.loops.clone());
         process.get_runtime().spawn(async move {
             let result = async {
-                let _chunk_server = start_data_plane(open_resources(Plane::Data, 0, &own_storage.chunks)?).await?;
+                let _chunk_server =
+                    start_data_plane(open_resources(Plane::Data, 0, &own_storage.chunks)?, Vec::new()).await?;
                 let loops = (0..).zip(&own_storage.metadata).map(|(loop_index, storage)| {
                     start_metadata_loop(open_resources(Plane::Metadata, loop_index, storage)?, options.clone())
                 });

@@ -54,12 +54,15 @@ and when its site became the writer again, that replaced the other writer's work
 The edits also failed all other changes of their user meanwhile. Losing the right to write is now treated like losing a lock, and fences the file. The
 cost is the same too: a marker outside the fileset can appear although the discarded edits never do.
 
+A handle without edits kept its version through both handovers, and its next write forked the file (`open_handle_forks_file_after_handovers`). The cause was
+the rule that a writable handle never follows another site, which exists for races, and a fileset with a writer has none. The node now reports such a version as a successor, and refuses a
+commit on the overwritten one as it refuses that of an evicted holder: appends move, and other edits become a separate file. Refusing with an error was rejected, because after `--force` it
+would discard edits. At the writer, the rule covers only handles that are older than the change of the writer, so a later one still keeps both versions of a race that `--force` has caused.
+
 ## Open points
 
 - `--priority low` and `--snapshots off` are refused. Each needs a further `PolicySetting`. Attachments would have to carry the fileset, and the collector to ignore history rows by it.
 - A measurement returns the counters of all users of a fileset. With thousands of users on many shards it should return the total and the users with quotas.
 - A handover does not recall the unsaved edits of the previous writer, so they are discarded with an error. It would need the delegations of a fileset.
-- A handle that tries no commit while its site is not the writer is not fenced (`open_handle_forks_file_after_handovers`). The node could refuse a commit on an overwritten base, but
-  after `--force` that would discard edits that a conflict copy now keeps.
 - The `Policy` rows of a deleted fileset are never purged.
 - A mount that has a file open for reading can open it for writing at a site that is not the writer. The first `write` then gets `EROFS`. `access` does not consider the writer.

@@ -10,7 +10,7 @@ there were at most four watchers. Nothing waited for the refreshes of a merge. `
 
 | Question | Chosen | Rejected |
 |---|---|---|
-| Which watchers does a commit await? | All, except those that are queued for the delegation to write and have never asked for pages. The appenders of a busy log are nearly all queued. | Only those that have used the file since their last refresh. Pages can be dropped, but the size and the owner cannot, and their use is invisible. |
+| Which watchers does a commit await? | All, except those that are queued for the delegation to write and have no readable handle. The appenders of a busy log are nearly all queued. | Only those that have used the file since their last refresh. Pages can be dropped, but the size and the owner cannot, and their use is invisible. |
 | What waits for a merge's refreshes? | The replies that show that file. They carry no lease meanwhile. | The merge. One slow mount would stall all files of the site. |
 | How long? | While the watcher runs. It polls every 60 ms until it has served the recall, and fences its handles if its kernel needs 8 s. | A fixed 250 ms, which a busy machine exceeds. |
 | What does a new leader do, which knows no watchers? | It counts all as silent since its start, and so shows no existing file for 250 ms. | Storing the watches. Each open would cost a log write. |
@@ -20,6 +20,10 @@ there were at most four watchers. Nothing waited for the refreshes of a merge. `
 A refresh can wait for the reply to its own mount's commit. So a commit cancels the wait for its author's earlier refreshes, and each wait leads to an earlier commit.
 
 With a debug build on 4 cores of a busy machine, `scripts/bench-shared-log` gave 282 and 301 appends a second for 4 mounts, and 236 and 240 for 64.
+
+The exemption first covered each queued writer that had never asked for pages. But a handle that has not read yet can still call `sendfile`, which gave a short result in
+10 of 40 rounds of `queued_writer_keeps_old_size`. Each acquisition now says whether its buffer has a readable handle, and the first such handle that joins a queued writer makes one call to
+the leader. Mounts that only append stay exempt, at no cost: no call of theirs uses the size before the grant, and a change of owner refreshes all watchers.
 
 **A wrong guess.** 3 of 15 runs with 64 mounts stalled for 10 s, which looked like a cycle of commits. A trace showed a refresh that waited for the size of a node
 whose last handle had closed. The former timeout had hidden that.

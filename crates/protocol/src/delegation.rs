@@ -77,6 +77,8 @@ pub struct Acquire {
     pub is_open: bool,
     /// If not set, a delegation that is not free is not recalled, and the grant has [`AccessLevel::Attributes`].
     pub may_queue: bool,
+    /// Whether the buffer has a page cache and a readable handle. Otherwise it gets no refresh while it is queued to write.
+    pub has_reader: bool,
     /// The delegation that the buffer has. The call then bypasses the queue, and clears the [idle](Disposition::Idle) mark.
     pub epoch: Option<Epoch>,
     /// That of the client's cache, which keeps its leases on the file.

@@ -46,6 +46,7 @@ impl AdminClient {
             mask: AccessMask::WRITE,
             is_open: true,
             may_queue: true,
+            has_reader: false,
             epoch: None,
             lease_holder: None,
             lock_holder: None,

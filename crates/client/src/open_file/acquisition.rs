@@ -28,6 +28,7 @@ impl Caller {
             mask: self.mask,
             is_open: true,
             may_queue: true,
+            has_reader: false,
             epoch: None,
             lease_holder: self.client.shared.connection.cache.get().map(|cache| cache.get_holder()),
             lock_holder: None,
@@ -66,6 +67,15 @@ impl Caller {
 }
 
 impl Buffer {
+    pub fn create_request(&self, caller: &Caller, level: AccessLevel) -> Acquire {
+        Acquire { has_reader: self.has_cached_reader(), ..caller.create_request(self.get_reference(), level) }
+    }
+
+    /// Whether the kernel can use its size of the file to read without a request.
+    pub fn has_cached_reader(&self) -> bool {
+        self.has_cache() && self.lock_state().handles.has_reader()
+    }
+
     /// Returns when the buffer can serve a call that needs `level`. Recalls wait briefly for the result to be dropped.
     pub async fn wait_for_level(self: &Rc<Self>, caller: &Caller, level: Level) -> Result<ActivityGuard, Error> {
         let waiter = self.start_activity(Activity::Waiter(level));
@@ -150,8 +160,7 @@ impl Buffer {
             self.check_not_fenced()?;
             let (epoch, change_count) = (self.get_epoch(), self.base_change_count.get());
             let lock_holder = self.get_locks().get_registration().map(|registration| registration.holder);
-            let request =
-                Acquire { epoch, lock_holder, may_queue, ..caller.create_request(self.get_reference(), level) };
+            let request = Acquire { epoch, lock_holder, may_queue, ..self.create_request(caller, level) };
             let grant =
                 caller.wait_for_grant(request, is_awaited).await.inspect_err(|&error| self.observe_error(error))?;
             // This buffer's own return can have overtaken the call, and ended the epoch.

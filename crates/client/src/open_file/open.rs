@@ -215,8 +215,14 @@ impl Buffer {
         if self.check_not_fenced().is_err() || self.get_inode() != visible.inode {
             return Ok(None);
         }
+        let had_reader = self.has_cached_reader();
         let is_visible = self.lock_state().can_become_visible();
-        result.map(|()| is_visible.then(|| File::new(client, self.clone(), access)))
+        let handle = result.map(|()| is_visible.then(|| File::new(client, self.clone(), access)))?;
+        // The leader sends no refresh to a queued writer until it knows of a reader.
+        if !had_reader && self.has_cached_reader() && self.acquisitions[1].borrow().is_some() {
+            self.start_refresh(&Caller { client: client.clone(), mask: access }, None).await?;
+        }
+        Ok(handle)
     }
 }
 

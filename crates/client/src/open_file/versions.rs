@@ -50,8 +50,7 @@ impl Buffer {
     ) -> Result<(), Error> {
         loop {
             self.check_not_fenced()?;
-            let (request, change_count) =
-                (caller.create_request(self.get_reference(), level), self.base_change_count.get());
+            let (request, change_count) = (self.create_request(caller, level), self.base_change_count.get());
             let result = caller.wait_for_grant(request, || true).await.inspect_err(|&error| self.observe_error(error));
             let (grant, sent_at) = result?.ok_or(Error::UnexpectedReply)?;
             // The first writable handle has chosen the branch since the request.

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 
+use pandofs_client::open_file::File;
 use pandofs_client::{
     AttributeChanges, Client, Credentials, Error, FilesetId, Inode, NamespaceError, OpenOptions, PolicySetting, Rename,
     Writer,
@@ -225,6 +226,43 @@ fn only_the_writer_changes_a_fileset() {
         munich.write_file(b"outside", b"1").await.unwrap();
         austin.write_file(b"a/g", b"1").await.unwrap();
         check_converged_usage(&fixture, fileset, &[(0, (3, 2))]).await;
+    });
+}
+
+/// Returns a handle of `a/f` at austin. Munich has since overwritten that file as the only writer, and austin is the writer again.
+async fn open_across_handovers(fixture: &Fixture, austin: &Client) -> File {
+    let munich = fixture.create_client(MUNICH);
+    let fileset = create_fileset(austin, "a", &[]).await;
+    austin.write_file(b"a/f", b"first").await.unwrap();
+    let file = open_path(austin, "a/f", OpenOptions::WRITE).await;
+    austin.set_policy(fileset, vec![PolicySetting::Writer(Writer::Site(MUNICH))], None).await.unwrap();
+    fixture.cluster.wait_for_replication().await;
+    munich.write_file(b"a/f", b"newer").await.unwrap();
+    munich.set_policy(fileset, vec![PolicySetting::Writer(Writer::Site(AUSTIN))], None).await.unwrap();
+    fixture.cluster.wait_for_replication().await;
+    file
+}
+
+#[test]
+fn a_handle_follows_the_version_of_an_intermediate_writer() {
+    run_test(1, async |fixture| {
+        let austin = fixture.create_client(AUSTIN);
+        let file = open_across_handovers(&fixture, &austin).await;
+        file.get_attributes().await.unwrap();
+        file.write_at(0, b"X").await.unwrap();
+        file.close().await.unwrap();
+        assert_eq!(austin.read_file(b"a/f").await.unwrap(), b"Xewer"[..]);
+    });
+}
+
+#[test]
+fn an_edit_of_a_version_from_before_a_handover_never_becomes_the_file() {
+    run_test(1, async |fixture| {
+        let austin = fixture.create_client(AUSTIN);
+        let file = open_across_handovers(&fixture, &austin).await;
+        file.write_at(0, b"X").await.unwrap();
+        assert_eq!(file.close().await, Err(Error::Fenced));
+        assert_eq!(austin.read_file(b"a/f").await.unwrap(), b"newer"[..]);
     });
 }
 

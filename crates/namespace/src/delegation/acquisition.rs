@@ -128,7 +128,13 @@ impl NamespaceService {
         let tip = match reference.base.filter(|&base| base != visible.content.version) {
             None => BranchTip::Visible,
             Some(base) => match file.find_successor(base, &Lineage::load(file.inode, site, view)?, view)? {
-                None => BranchTip::Base { is_overwritten: file.record.get_version(base).is_none() },
+                None if file.record.get_version(base).is_some() => BranchTip::Base { is_overwritten: false },
+                None if !file.record.is_deleted()
+                    && self.state.follows_other_sites(home, file.record.get_fileset(), site, reference.opened_at) =>
+                {
+                    BranchTip::Visible
+                }
+                None => BranchTip::Base { is_overwritten: true },
                 Some((_, content)) if content.version == visible.content.version => BranchTip::Visible,
                 Some((attributes, content)) => BranchTip::Concurrent(Box::new(OpenFile {
                     attributes,
@@ -160,6 +166,7 @@ fn create_candidate(holder: HolderId, request: &Acquire, file: &FileView) -> Can
         ticket,
         may_map,
         may_grant_locks: may_map,
+        has_reader: request.has_reader,
         lock_holder,
     }
 }
@@ -176,7 +183,7 @@ fn create_grant(
     let (buffer, has_pages) = (request.file.buffer, level >= AccessLevel::Read);
     let watch = WatchRequest { inode, holder, buffer, ticket: request.ticket, has_pages };
     leader.handle_event(Event::Watch(watch));
-    if matches!(level, AccessLevel::Read | AccessLevel::Map) {
+    if request.has_reader || matches!(level, AccessLevel::Read | AccessLevel::Map) {
         leader.handle_event(Event::ReaderFound(watch));
     }
     leader.handle_event(Event::ContentSent(inode, Some(holder)));

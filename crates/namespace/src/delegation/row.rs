@@ -85,6 +85,7 @@ pub(crate) struct Candidate {
     pub may_map: bool,
     /// It takes effect only if all stored locks are those of `lock_holder`.
     pub may_grant_locks: bool,
+    pub has_reader: bool,
     pub lock_holder: Option<LockHolder>,
 }
 

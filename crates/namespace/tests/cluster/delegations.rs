@@ -39,6 +39,7 @@ impl Buffer {
             mask,
             is_open: true,
             may_queue: true,
+            has_reader: false,
             epoch: None,
             lease_holder: None,
             lock_holder: None,

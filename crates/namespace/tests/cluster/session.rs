@@ -224,6 +224,7 @@ impl Session {
             mask,
             is_open: true,
             may_queue: true,
+            has_reader: false,
             epoch: None,
             lease_holder: None,
             lock_holder: None,

@@ -35,6 +35,7 @@ async fn find_tip(session: &Session, inode: Inode, base: VersionId) -> (BranchTi
         mask,
         is_open: true,
         may_queue: true,
+        has_reader: false,
         epoch: None,
         lease_holder: None,
         lock_holder: None,

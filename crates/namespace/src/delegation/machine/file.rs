@@ -120,7 +120,8 @@ impl FileState {
 
     /// Whether `holder` waits for the delegation only to write. Its grant then follows each change, which spares it a refresh.
     pub fn has_waiting_writer(&self, holder: HolderId) -> bool {
-        self.queue.iter().any(|waiter| waiter.candidate.holder == holder && !waiter.candidate.may_map)
+        let mut candidates = self.queue.iter().map(|waiter| waiter.candidate);
+        candidates.any(|candidate| candidate.holder == holder && !candidate.may_map && !candidate.has_reader)
     }
 
     pub fn is_mapped_by_other(&self, holder: Option<HolderId>) -> bool {

@@ -38,7 +38,8 @@ impl Fixture {
 
     fn acquire_level(&mut self, holder: HolderId, ticket: u64, may_map: bool) -> Decision {
         let file = FileReference { inode: FILE, buffer: BUFFER, opened_at: 0, base: None };
-        let candidate = Candidate { holder, file, ticket, may_map, may_grant_locks: false, lock_holder: None };
+        let candidate =
+            Candidate { holder, file, ticket, may_map, may_grant_locks: false, has_reader: false, lock_holder: None };
         self.send_event(Event::Acquire {
             inode: FILE,
             candidate,

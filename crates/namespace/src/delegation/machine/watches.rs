@@ -16,7 +16,7 @@ type Watcher = (HolderId, BufferId);
 struct Watch {
     ticket: u64,
     has_pages: bool,
-    /// Whether the buffer has ever been granted pages without needing them for a write.
+    /// Whether the buffer has ever had a readable handle with a page cache.
     has_reader: bool,
     /// Orders the last commits of the watchers of a file.
     committed_at: Sequence,

@@ -24,6 +24,7 @@ describe the code as it was when they were written. [The manual](../README.md#do
 - [Consensus and the shared log](consensus-log.md)
 - [Restarts that may have an old disk](restart-verification.md)
 - [A crash beside a dead node](replica-exclusion.md)
+- [A restart during a partition](restart-during-partition.md)
 - [Storage engine](storage-engine.md)
 - [Damaged tables](damaged-tables.md)
 - [Torn sectors, failed syncs and bad sectors](disk-faults.md)

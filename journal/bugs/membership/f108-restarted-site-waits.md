@@ -1,4 +1,4 @@
-# A restarted site sends nothing while another is cut off (open)
+# A restarted site sends nothing while another is cut off (partly open)
 
 **Found by** a model tester, with `restart_beside_cut_off_site`. Nothing is lost, and `status` reports the lag and its cause.
 
@@ -18,5 +18,7 @@ second history. That needs a durable record of every site's starts, and does not
 safe, but changes every version vector and inode number.
 
 The fix of `bugs/membership/k4-restore-before-first-contact.md` does not change this argument, and adds sites that have never started to those that are awaited.
+
+A site that was cut off for 30 s before the restart is [no longer awaited](../../restart-during-partition.md).
 
 **Workaround.** `pandofs site resume`. The case is listed as expected to fail.

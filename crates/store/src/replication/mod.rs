@@ -15,6 +15,7 @@ pub(crate) mod stability;
 mod stall;
 mod standby;
 pub(crate) mod stream;
+pub(crate) mod suspension;
 pub(crate) mod verification;
 
 use std::cell::{Cell, RefCell};

@@ -27,6 +27,7 @@ use crate::replication::continuity::{Continuity, ContinuityChecks, StreamPositio
 use crate::replication::frame::{LogRow, ValidatedItems, compress_items, get_uncompressed_size};
 use crate::replication::gossip::SiteReport;
 use crate::replication::log::read_rows;
+use crate::replication::suspension::Suspension;
 use crate::shard::command::Command;
 use crate::shard::leader::Leader;
 use crate::shard::rows::ShardState;
@@ -113,12 +114,20 @@ pub(crate) struct Streams {
     /// From the last poll.
     pub directive: RefCell<Directive>,
     pub continuity: ContinuityChecks,
+    /// The stored one. It includes a site from the proposal that adds it.
+    pub suspension: RefCell<Suspension>,
 }
 
 impl Streams {
     pub fn new(shards: &Shards) -> Self {
         let logs = shards.router.layout.list_sites().map(|origin| OriginLog::new(origin, &shards.options)).collect();
-        Self { site: shards.site, logs, directive: RefCell::default(), continuity: ContinuityChecks::default() }
+        Self {
+            site: shards.site,
+            logs,
+            directive: RefCell::default(),
+            continuity: ContinuityChecks::default(),
+            suspension: RefCell::default(),
+        }
     }
 
     pub fn load_positions(&self, state: &ShardState) {
@@ -164,11 +173,17 @@ impl Streams {
         (origin == self.site || directive.relays.contains(&(origin, peer)))
             && directive.retirements.get(peer).is_none()
             && merged < self.get_usable(origin)
+            && !self.is_suspended(origin, peer)
+    }
+
+    fn is_suspended(&self, origin: SiteId, peer: SiteId) -> bool {
+        origin == self.site && self.suspension.borrow().sites.contains(&peer)
     }
 }
 
 impl Replication {
     pub(crate) fn start_streams(self: &Rc<Self>, leader: &Rc<Leader>) {
+        leader.streams.suspension.replace(Suspension::load(&leader.table));
         for peer in self.shards.list_peer_sites() {
             for origin in self.shards.router.layout.list_sites().filter(|&origin| origin != peer) {
                 leader.spawn(self.clone().send_log(leader.clone(), origin, peer));
@@ -242,6 +257,9 @@ impl Replication {
         loop {
             while in_flight.len() < window && sent < log.available.get() && leader.streams.is_due(origin, peer) {
                 let batch = self.create_batch(leader, origin, sent).await;
+                if leader.streams.is_suspended(origin, peer) {
+                    return Ok(());
+                }
                 sent = batch.through;
                 let (has_items, sent_at) = (!batch.items.is_empty(), leader.runtime.get_monotonic_time());
                 let (request, timeout) = (PeerRequest::Batch(batch), self.extend_timeout(peer, BATCH_TIMEOUT));

@@ -385,6 +385,96 @@ fn a_restarted_site_sends_once_the_silent_site_is_relayed_retired_or_waived() {
     }
 }
 
+/// Cuts off the last site for long enough to be suspended.
+async fn suspend_last_site(simulation: &Simulation, cluster: &Cluster) {
+    for index in 3..6 {
+        Client::new(cluster, index).transfer_amount().await;
+    }
+    simulation.sleep(5 * SECOND).await;
+    simulation.partition_sites(&[&SITES[..2], &SITES[2..]]);
+    simulation.sleep(35 * SECOND).await;
+}
+
+fn replace_partition(simulation: &Simulation, groups: &[&[SiteId]]) {
+    simulation.heal_network();
+    simulation.partition_sites(groups);
+}
+
+#[test]
+fn a_restart_does_not_wait_for_a_suspended_site() {
+    for seed in select_seeds(0..4) {
+        Simulation::run(seed, async |simulation| {
+            let cluster = Cluster::start(simulation, 3);
+            suspend_last_site(simulation, &cluster).await;
+            let client = Client::new(&cluster, 0);
+            for count in 1..=2 {
+                restart_site(&cluster, SITES[0]);
+                client.transfer_amount().await;
+                wait_for_replication(&cluster.administrator, &SITES[..1], &SITES[1..2], 10 * SECOND).await.unwrap();
+                assert_eq!(Client::new(&cluster, 1).read_counter(Counter::Transfers(0)).await, count);
+            }
+            simulation.heal_network();
+            wait_for_replication(&cluster.administrator, &SITES, &SITES, 5 * SECOND).await.unwrap();
+        });
+    }
+}
+
+/// The backup has the suspension, or is a copy of empty disks. Only the formerly suspended site has the lost transfer.
+#[test]
+fn a_site_that_is_restored_from_a_suspension_that_has_ended_sends_nothing() {
+    for (seed, is_emptied, is_witness_restored) in [(0, false, false), (1, true, false), (2, false, true)] {
+        Simulation::run(seed, async |simulation| {
+            let ([restored, witness, suspended], cluster) = (SITES, Cluster::start(simulation, 3));
+            let empty_disks = cluster.back_up_site(restored);
+            suspend_last_site(simulation, &cluster).await;
+            let client = Client::new(&cluster, 0);
+            let mut backups = vec![if is_emptied { empty_disks } else { cluster.back_up_site(restored) }];
+            backups.extend(is_witness_restored.then(|| cluster.back_up_site(witness)));
+            simulation.heal_network();
+            simulation.sleep(5 * SECOND).await;
+            simulation.partition_sites(&[&[restored, suspended], &[witness]]);
+            client.transfer_amount().await;
+            wait_for_replication(&cluster.administrator, &[restored], &[suspended], 10 * SECOND).await.unwrap();
+
+            replace_partition(simulation, &[&[restored], &[witness], &[suspended]]);
+            backups.into_iter().for_each(|backup| cluster.restore_nodes(backup));
+            client.transfer_amount().await;
+            replace_partition(simulation, &[&[restored, witness], &[suspended]]);
+            simulation.sleep(60 * SECOND).await;
+            assert_eq!(Client::new(&cluster, 1).read_counter(Counter::Transfers(0)).await, 0, "seed {seed}");
+        });
+    }
+}
+
+#[test]
+fn a_suspension_ends_once_a_witness_is_reached_retired_or_waived() {
+    for (seed, remedy) in (0..).zip(["reach", "retire", "accept"]) {
+        Simulation::run(seed, async |simulation| {
+            let cluster = Cluster::start(simulation, 3);
+            suspend_last_site(simulation, &cluster).await;
+            let client = Client::new(&cluster, 0);
+            let ([sender, witness, suspended], administrator) = (SITES, &cluster.administrator);
+            replace_partition(simulation, &[&[sender, suspended], &[witness]]);
+            client.transfer_amount().await;
+            simulation.sleep(10 * SECOND).await;
+            assert_eq!(Client::new(&cluster, 2).read_counter(Counter::Transfers(0)).await, 0);
+            assert_eq!(list_awaited_sites(&cluster, sender).await, [witness]);
+            match remedy {
+                "reach" => simulation.heal_network(),
+                "retire" => drop(retire_sites(administrator, &[witness], 10 * SECOND).await.unwrap()),
+                _ => assert_eq!(accept_history(administrator, sender, SECOND).await, Ok(true)),
+            }
+            simulation.sleep(2 * SECOND).await;
+            // The witness must not relay the next transfer.
+            replace_partition(simulation, &[&[sender, suspended], &[witness]]);
+            client.transfer_amount().await;
+            simulation.sleep(10 * SECOND).await;
+            assert_eq!(Client::new(&cluster, 2).read_counter(Counter::Transfers(0)).await, 2, "{remedy}");
+            assert_eq!(list_awaited_sites(&cluster, sender).await, []);
+        });
+    }
+}
+
 #[test]
 fn a_rolling_restart_does_not_wait_for_a_site_that_is_cut_off() {
     Simulation::run(6, async |simulation| {

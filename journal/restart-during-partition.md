@@ -1,0 +1,36 @@
+# A restart during a partition
+
+## Problem
+
+A site whose nodes had all restarted sent nothing until every other site had answered, because [only they can tell a power loss from a restore](bugs/membership/f108-restarted-site-waits.md).
+In a partition of 12 hours, a power loss left the rest of that time without a second copy.
+
+## What is possible
+
+Take three sites, A, B and C. Either A may send to B without C's knowledge, or a restarted A may trust C alone. Both together fork A's stream after a restore, whatever is stored
+or timed: the lost history can be a few milliseconds long. So any rule that keeps A's origin id must give up one of the two in each state. It can only choose which.
+
+| Option | Verdict |
+|---|---|
+| A new origin id for each unverified start | The only complete answer. Origins index all version vectors, streams, inboxes, inode numbers and retirements, and a site would have to merge its own former origin. Not built. |
+| Each item is merged only once two other sites have it | It adds a round trip to the lag, and two sites could not exchange writes beside a third that is cut off. |
+| Send to the inboxes, but let nobody merge | A second copy that users cannot see, and that a retirement would take for history. |
+| The other sites store which sites A has stopped sending to | It needs a durable, ordered record at each, which the stream already is. |
+| **A logs that itself, and ends it by an item of its stream** | Chosen. A restore to a state with the suspension lacks that item, which the existing comparison with the witnesses finds. |
+
+Each shard keeps its own suspension, so no directive of a deposed topology leader and no restore of single shards can break the argument. Relays are not suspended: what they
+pass on, a witness has.
+
+## Cost
+
+- A suspension ends only once a witness has the marker. If the partition *flips*, so that A reaches only suspended sites, A sends nothing where it did before. With five sites, that takes the
+  loss of three links while the fourth returns. `status` names the witnesses, and `site resume` or their retirement ends the wait.
+- The delay of 30 s keeps flapping links out of that state. So a cut in the last 30 s before the restart still holds the writes, and `restart_beside_cut_off_site`, which has no time
+  between the two, still fails. `restart_during_long_partition` passes.
+- After a partition of over 30 s, a site's first batch waits for one commit and a round trip to a witness.
+
+## Limits of the argument
+
+- A witness counts only if it has verified its own history, because two sites that are restored together have both lost the marker. So two sites that restart during one partition both wait.
+- A witness that is restored from the same backup, and then verified by the suspended site or by `site resume`, can have lost the marker unnoticed.
+- Retiring all witnesses ends a suspension without one. A retired site that still runs can then vouch for a backup from before its retirement.

@@ -102,8 +102,21 @@ impl MountState {
         self.vfs.find_inode(node).unwrap_or_else(|| self.nodes.borrow().get_inode(node))
     }
 
+    /// Each element is a node and the number of lookups that the kernel has dropped. It follows the start of earlier requests.
+    pub fn forget_nodes(self: &Rc<Self>, nodes: Vec<(NodeId, u64)>) {
+        let mount = self.clone();
+        self.client.get_runtime().spawn(async move {
+            for (id, lookup_count) in nodes {
+                mount.snapshots.forget_node(id, lookup_count);
+                mount.forget_directory(id, lookup_count);
+                mount.vfs.forget_node(id, lookup_count);
+                mount.last_attributes.remove_node(id);
+            }
+        });
+    }
+
     /// Has no effect for the node of a file.
-    pub fn forget_directory(&self, node: NodeId, lookup_count: u64) {
+    fn forget_directory(&self, node: NodeId, lookup_count: u64) {
         let mut nodes = self.nodes.borrow_mut();
         if let Some(directory) = nodes.forget_node(node, lookup_count) {
             self.denials.remove_node(node);

@@ -1,24 +1,14 @@
 //! Conversions between the types of FUSE and those of the client.
 
-use std::ffi::OsStr;
-use std::os::unix::ffi::OsStrExt;
 use std::time::{Duration, SystemTime};
 
-use bytes::Bytes;
-use fuser::{FileAttr, FileType, INodeNo, LockType, OpenAccMode, OpenFlags, SetAttr, TimeOrNow};
-use pandofs_client::{
-    AccessMask, AttributeChanges, Attributes, FileKind, FileLock, FileTime, LockOwner, LockRange, OpenOptions,
-    TimeUpdate,
-};
+use fuser::{FileAttr, FileType, INodeNo, OpenAccMode, OpenFlags};
+use pandofs_client::{AccessMask, Attributes, FileKind, FileTime, OpenOptions};
 
 /// `st_blksize`, from which `stdio` and `cp` size their buffers. Each call costs a round trip through the kernel.
 const PREFERRED_IO_BYTES: u32 = 128 << 10;
 /// The kernel's `__FMODE_EXEC`: the file is opened by `execve`.
 const EXECUTE_FLAG: i32 = 0x20;
-
-pub(crate) fn copy_name(name: &OsStr) -> Bytes {
-    Bytes::copy_from_slice(name.as_bytes())
-}
 
 pub(crate) fn to_file_type(kind: FileKind) -> FileType {
     match kind {
@@ -29,18 +19,6 @@ pub(crate) fn to_file_type(kind: FileKind) -> FileType {
         FileKind::Socket => FileType::Socket,
         FileKind::BlockDevice => FileType::BlockDevice,
         FileKind::CharacterDevice => FileType::CharDevice,
-    }
-}
-
-pub(crate) fn to_file_kind(file_type: FileType) -> FileKind {
-    match file_type {
-        FileType::RegularFile => FileKind::Regular,
-        FileType::Directory => FileKind::Directory,
-        FileType::Symlink => FileKind::Symlink,
-        FileType::NamedPipe => FileKind::Fifo,
-        FileType::Socket => FileKind::Socket,
-        FileType::BlockDevice => FileKind::BlockDevice,
-        FileType::CharDevice => FileKind::CharacterDevice,
     }
 }
 
@@ -61,20 +39,6 @@ pub(crate) fn to_file_attr(attributes: &Attributes) -> FileAttr {
         rdev: attributes.device as u32,
         blksize: PREFERRED_IO_BYTES,
         flags: 0,
-    }
-}
-
-pub(crate) fn to_attribute_changes(changes: &SetAttr) -> AttributeChanges {
-    let to_time_update = |time| match time {
-        TimeOrNow::Now => TimeUpdate::Now,
-        TimeOrNow::SpecificTime(time) => TimeUpdate::At(to_file_time(time)),
-    };
-    AttributeChanges {
-        mode: changes.mode.map(|mode| mode.bits()),
-        uid: changes.uid,
-        gid: changes.gid,
-        atime: changes.atime.map(to_time_update),
-        mtime: changes.mtime.map(to_time_update),
     }
 }
 
@@ -108,7 +72,7 @@ fn to_system_time(time: FileTime) -> SystemTime {
     whole.checked_add(Duration::from_nanos(time.nanoseconds.into())).unwrap_or(whole)
 }
 
-fn to_file_time(time: SystemTime) -> FileTime {
+pub(crate) fn to_file_time(time: SystemTime) -> FileTime {
     const NANOSECONDS_PER_SECOND: i128 = 1_000_000_000;
     let total = match time.duration_since(SystemTime::UNIX_EPOCH) {
         Ok(after) => after.as_nanos() as i128,
@@ -118,10 +82,6 @@ fn to_file_time(time: SystemTime) -> FileTime {
         seconds: total.div_euclid(NANOSECONDS_PER_SECOND) as i64,
         nanoseconds: total.rem_euclid(NANOSECONDS_PER_SECOND) as u32,
     }
-}
-
-pub(crate) fn to_file_lock(owner: LockOwner, range: LockRange, lock_type: LockType, pid: u32) -> FileLock {
-    FileLock { owner, range, is_exclusive: lock_type == LockType::Write, pid }
 }
 
 #[cfg(test)]

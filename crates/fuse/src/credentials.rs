@@ -10,22 +10,14 @@ use std::cell::RefCell;
 use std::ops::Range;
 use std::sync::LazyLock;
 
-use fuser::Request;
 use pandofs_client::{Capabilities, Client, Credentials, Error, MappedIds, NamespaceError};
 use pandofs_runtime::HashSet;
 
 use crate::context::Context;
 
-/// The id of `nobody`. The kernel withholds ids only from idmapped mounts, which are not negotiated.
-const OVERFLOW_ID: u32 = 65_534;
 const MAX_USER_COUNT: usize = 4096;
 
 static OWN_UID_MAP: LazyLock<String> = LazyLock::new(|| read_process_file("self", "uid_map"));
-
-/// For requests whose permissions do not depend on groups, or were checked when their handle was opened.
-pub(crate) fn get_primary_credentials(request: &Request) -> Credentials {
-    Credentials::new(request.uid().unwrap_or(OVERFLOW_ID), request.gid().unwrap_or(OVERFLOW_ID), Vec::new())
-}
 
 /// The uids and gids whose primary credentials have been refused.
 #[derive(Default)]

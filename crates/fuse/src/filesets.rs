@@ -1,6 +1,7 @@
 //! The control commands behind `pandofs fileset` and `pandofs usage`, and the quotas that `statfs` shows.
 
 use bytes::Bytes;
+use fuser::INodeNo;
 use futures_util::future::try_join3;
 use pandofs_admin::{PolicyError, WriterChange};
 use pandofs_client::{Error, FilesetId, FilesetSummary, Inode, NamespaceError, PolicySetting, Quota};
@@ -8,6 +9,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::context::Context;
 use crate::copies::READ_ONLY_MESSAGE;
+use crate::errno::Failure;
 
 /// No practical limit applies, but tools take a count of 0 for a full file system.
 const FREE_INODE_COUNT: u64 = 1 << 40;
@@ -115,8 +117,14 @@ impl Context {
         Ok(self.run_to_end(async move { client.change_writer(fileset, &writer, settings).await }).await?)
     }
 
+    /// The value of a [`crate::reply::ReplyStatfs`].
+    pub(crate) async fn read_statistics(&self, node: INodeNo) -> Result<([Capacity; 2], bool), Failure> {
+        let capacities = self.read_capacities(self.mount.get_inode(node.0)).await?;
+        Ok((capacities, self.mount.kernel_cache.inode_numbers.is_narrow))
+    }
+
     /// The bytes and the inodes of the site, or those of a quota that applies to the caller in the fileset of `inode`.
-    pub(crate) async fn read_capacities(&self, inode: Inode) -> Result<[Capacity; 2], Error> {
+    async fn read_capacities(&self, inode: Inode) -> Result<[Capacity; 2], Error> {
         let (disk, statistics, quotas) =
             try_join3(self.client.get_disk_usage(), self.client.get_statistics(), self.read_quotas(inode)).await?;
         let bytes = Capacity { total: disk.total_bytes, free: disk.available_bytes, available: disk.available_bytes };

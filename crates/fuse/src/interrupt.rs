@@ -8,7 +8,6 @@ use std::cell::RefCell;
 use std::pin::pin;
 use std::time::Duration;
 
-use fuser::RequestId;
 use futures_util::future::{Either, select};
 use pandofs_client::{Client, DEFAULT_CALL_TIMEOUT};
 use pandofs_runtime::{HashMap, SharedRuntime};
@@ -38,15 +37,15 @@ pub(crate) struct Interrupts(RefCell<HashMap<u64, oneshot::Sender<()>>>);
 
 impl Interrupts {
     /// The receiver completes when the request is removed.
-    pub fn register_request(&self, id: RequestId) -> oneshot::Receiver<()> {
+    pub fn register_request(&self, id: u64) -> oneshot::Receiver<()> {
         let (sender, receiver) = oneshot::channel();
-        self.0.borrow_mut().insert(id.0, sender);
+        self.0.borrow_mut().insert(id, sender);
         receiver
     }
 
     /// For a request that has been interrupted or answered.
-    pub fn remove_request(&self, id: RequestId) {
-        self.0.borrow_mut().remove(&id.0);
+    pub fn remove_request(&self, id: u64) {
+        self.0.borrow_mut().remove(&id);
     }
 }
 

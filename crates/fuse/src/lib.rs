@@ -1,6 +1,6 @@
 //! Mounts the tree through FUSE.
 //!
-//! One thread reads the kernel's requests and queues them for the client's event loop, which runs them concurrently
+//! The client's event loop reads the kernel's requests, runs them concurrently
 //! and writes the replies. The kernel caches names and attributes for as long as the client's leases allow. It checks
 //! permissions against those attributes, as for a local disk. Nodes check again, with the credentials of each request.
 //!
@@ -49,6 +49,7 @@ mod system_call_numbers;
 mod threads;
 mod timeouts;
 mod walker;
+mod wire;
 mod working_directories;
 mod xattrs;
 

@@ -1,13 +1,14 @@
 //! The features and limits that a mount asks the kernel for.
 
 use std::io;
+use std::sync::{Arc, OnceLock};
 
-use fuser::{InitFlags, KernelConfig};
+use fuser::{Filesystem, InitFlags, KernelConfig, Request};
 
 use crate::kernel_version::KERNEL_VERSION;
 
 /// The kernel's default limit of 256 pages per request.
-const MAX_WRITE_BYTES: u32 = 1 << 20;
+pub(crate) const MAX_WRITE_BYTES: u32 = 1 << 20;
 /// Write-back and release requests in flight.
 const MAX_BACKGROUND_REQUESTS: u16 = 8192;
 /// This version implements `FUSE_EXPIRE_ONLY`, which only later ones announce.
@@ -30,14 +31,27 @@ const OPTIONAL: InitFlags = InitFlags::FUSE_HANDLE_KILLPRIV_V2
     .union(InitFlags::FUSE_HAS_EXPIRE_ONLY)
     .union(InitFlags::FUSE_HAS_SYNCFS);
 
+/// Answers `INIT`, and stores the capabilities that it has selected.
+pub(crate) struct Negotiation(pub Arc<OnceLock<InitFlags>>);
+
+impl Filesystem for Negotiation {
+    fn init(&mut self, _: &Request, config: &mut KernelConfig) -> io::Result<()> {
+        let capabilities = configure_kernel(config)?;
+        self.0.get_or_init(|| capabilities);
+        Ok(())
+    }
+}
+
 /// Returns the capabilities that the mount has selected.
-pub(crate) fn configure_kernel(config: &mut KernelConfig) -> io::Result<InitFlags> {
+fn configure_kernel(config: &mut KernelConfig) -> io::Result<InitFlags> {
     let capabilities = select_capabilities(config.capabilities())?;
     config.add_capabilities(capabilities).expect("the kernel offers the capabilities");
     // The kernel would send all parts of an `O_DIRECT` append at once, and they could overtake each other.
     config.remove_capabilities(InitFlags::FUSE_ASYNC_DIO);
     // A page stays locked until its reader runs, so the file cannot grow into the page's padding before that.
     config.remove_capabilities(InitFlags::FUSE_ASYNC_READ);
+    // It only serves access control lists, and would lengthen `fuse_setxattr_in`.
+    config.remove_capabilities(InitFlags::FUSE_SETXATTR_EXT);
     config.set_max_write(MAX_WRITE_BYTES).expect("MAX_WRITE_BYTES fits the session's buffer");
     config.set_max_background(MAX_BACKGROUND_REQUESTS).expect("MAX_BACKGROUND_REQUESTS is positive");
     Ok(capabilities)

@@ -17,7 +17,7 @@ use crate::system_call::SystemCall;
 pub(crate) struct Write {
     pub handle: HandleId,
     pub offset: u64,
-    pub data: Vec<u8>,
+    pub data: Bytes,
     pub write_flags: WriteFlags,
     /// The current flags of the handle, which `fcntl` can have changed.
     pub open_flags: OpenFlags,
@@ -115,6 +115,20 @@ impl Context {
         let request = WriteRequest { offset, data: &data, is_direct, is_append, may_be_append, is_synchronous };
         self.run_edit(async |caller| vfs.write_data(caller, handle, request).await).await?;
         Ok(data.len() as u32)
+    }
+
+    /// `source` and `target` have a handle and an offset.
+    pub async fn copy_range(
+        &self,
+        source: (FileHandle, u64),
+        target: (FileHandle, u64),
+        length: u64,
+    ) -> Result<u64, Failure> {
+        let (vfs, source_handle, target_handle) = (&self.mount.vfs, HandleId(source.0.0), self.use_handle(target.0));
+        self.run_edit(async |caller| {
+            vfs.copy_range(caller, source_handle, source.1, target_handle, target.1, length).await
+        })
+        .await
     }
 
     /// Space is not reserved: chunks are immutable, so each write needs new space anyway.

@@ -1,18 +1,13 @@
 //! The kernel's forms of the names and flags of extended attributes.
 
-use std::ffi::OsStr;
-use std::os::unix::ffi::OsStrExt;
-
 use bytes::Bytes;
 use fuser::{Errno, XattrFlags};
 use pandofs_client::XattrMode;
 
-use crate::convert::copy_name;
-
 /// Access control lists and security labels are not supported. The kernel asks for `security.capability` before writes,
 /// and `ls -l` for both kinds, so they are refused without a round trip.
-pub(crate) fn copy_supported_name(name: &OsStr) -> Option<Bytes> {
-    (!name.as_bytes().starts_with(b"security.") && !name.as_bytes().starts_with(b"system.")).then(|| copy_name(name))
+pub(crate) fn is_supported_name(name: &[u8]) -> bool {
+    !name.starts_with(b"security.") && !name.starts_with(b"system.")
 }
 
 pub(crate) fn to_xattr_mode(flags: XattrFlags) -> Result<XattrMode, Errno> {

@@ -18,7 +18,7 @@ use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
 
-use fuser::{Errno, InitFlags, ReplyLseek};
+use fuser::{Errno, InitFlags};
 use futures_util::FutureExt;
 use nix::unistd::{SysconfVar, Whence, lseek, sysconf};
 use pandofs_runtime::{HashMap, SharedRuntime};
@@ -34,6 +34,7 @@ use crate::kernel_cache::KernelCache;
 use crate::kernel_version::KERNEL_VERSION;
 use crate::mount_paths::MountPaths;
 use crate::nodes::NodeId;
+use crate::wire::Responder;
 
 /// Above the ids of all aliases.
 const CONTROL_DIRECTORY_NODE: NodeId = u64::MAX - 2;
@@ -41,11 +42,11 @@ const CONTROL_DIRECTORY_NODE: NodeId = u64::MAX - 2;
 const FIRST_RECHECKING_VERSION: (u32, u32) = (6, 0);
 
 /// The kernel holds the inode lock until it gets this reply.
-struct WithheldReply(Option<ReplyLseek>);
+struct WithheldReply(Option<Responder>);
 
 impl Drop for WithheldReply {
     fn drop(&mut self) {
-        self.0.take().expect("only `drop` takes the reply").error(Errno::ENXIO);
+        self.0.take().expect("only `drop` takes the reply").send_error(Errno::ENXIO);
     }
 }
 
@@ -115,7 +116,7 @@ impl SelfCalls {
     }
 
     /// Serves the `lseek` of a control descriptor, for which the kernel has taken the inode lock.
-    pub fn deliver_inode_lock(&self, offset: u64, reply: ReplyLseek) {
+    pub fn deliver_inode_lock(&self, offset: u64, reply: Responder) {
         let lock = Box::new(WithheldReply(Some(reply)));
         if let Some(sender) = self.lock_requests.borrow_mut().remove(&offset) {
             drop(sender.send(lock));

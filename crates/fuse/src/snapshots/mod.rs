@@ -10,4 +10,4 @@ mod router;
 
 pub use commands::{SnapshotCommand, SnapshotFailure, SnapshotOutput};
 pub(crate) use nodes::SnapshotState;
-pub(crate) use router::SnapshotRouter;
+pub(crate) use router::{involves_snapshot, serve_snapshot_request};

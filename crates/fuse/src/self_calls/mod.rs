@@ -8,6 +8,7 @@ mod descriptors;
 mod pool;
 mod requests;
 mod run_times;
+mod shared_job;
 mod system_calls;
 
 use std::cell::{Cell, RefCell};
@@ -29,6 +30,7 @@ use self::descriptors::{Access, ControlDescriptor, ControlDirectory};
 use self::pool::ThreadPool;
 pub(crate) use self::pool::{Activity, leave_descriptor_table};
 pub(crate) use self::requests::CONTROL_HANDLE;
+use self::shared_job::SharedJob;
 pub(crate) use self::system_calls::read_status;
 use crate::kernel_cache::KernelCache;
 use crate::kernel_version::KERNEL_VERSION;
@@ -60,6 +62,8 @@ pub(crate) struct SelfCalls {
     lock_requests: Rc<RefCell<HashMap<u64, oneshot::Sender<InodeLock>>>>,
     lock_request_count: Cell<u64>,
     is_unreachable: Cell<bool>,
+    /// One commit can change hundreds of open files.
+    opener_searches: Rc<SharedJob<run_times::Openers>>,
 }
 
 impl SelfCalls {
@@ -78,6 +82,7 @@ impl SelfCalls {
             lock_requests: Rc::default(),
             lock_request_count: Cell::new(0),
             is_unreachable: Cell::new(false),
+            opener_searches: Rc::default(),
         }))
     }
 
@@ -207,8 +212,12 @@ impl Kernel for SelfCalls {
     }
 
     fn list_runnable_openers(&self, node: NodeId) -> KernelCall<Vec<u32>> {
-        let mount_paths = self.directory.mount_paths.clone();
-        Box::pin(self.directory.pool.start_job(move || run_times::list_runnable_openers(node, &mount_paths)))
+        let directory = self.directory.clone();
+        let search = self.opener_searches.join_next_run(&self.runtime, move || {
+            let mount_paths = directory.mount_paths.clone();
+            directory.pool.start_job(move || run_times::find_runnable_openers(&mount_paths))
+        });
+        Box::pin(search.map(move |openers| openers.get(&node).cloned().unwrap_or_default()))
     }
 
     fn read_run_times(&self, threads: Vec<u32>) -> KernelCall<Vec<Option<Duration>>> {

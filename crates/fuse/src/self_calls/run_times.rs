@@ -1,24 +1,33 @@
 //! What the scheduler tells about a thread. Both files are public, and reading them waits for no lock of that thread.
 
+use std::collections::BTreeSet;
 use std::fs;
 use std::time::Duration;
+
+use pandofs_runtime::HashMap;
 
 use crate::mount_paths::MountPaths;
 use crate::nodes::NodeId;
 use crate::working_directories::scan::{list_numbers, read_linked_node};
 
-pub(super) fn list_runnable_openers(node: NodeId, mount_paths: &MountPaths) -> Vec<u32> {
-    let list_threads = |process| {
+/// The runnable threads of the processes that have each node open.
+pub(super) type Openers = HashMap<NodeId, Vec<u32>>;
+
+/// It reads a file for each thread of the host.
+pub(super) fn find_runnable_openers(mount_paths: &MountPaths) -> Openers {
+    let mut openers = Openers::default();
+    for process in list_numbers("/proc").filter(|&process| process != std::process::id()) {
         let is_runnable = |&thread: &u32| read_run_time(thread).is_some();
         let threads = Vec::from_iter(list_numbers(&format!("/proc/{process}/task")).filter(is_runnable));
-        has_open_node(*threads.first()?, node, mount_paths).then_some(threads)
-    };
-    let processes = list_numbers("/proc").filter(|&process| process != std::process::id());
-    processes.filter_map(list_threads).flatten().collect()
+        for node in threads.first().map(|&thread| list_open_nodes(thread, mount_paths)).unwrap_or_default() {
+            openers.entry(node).or_default().extend(&threads);
+        }
+    }
+    openers
 }
 
 /// It follows only the descriptors of this mount, because one of another network file system could block.
-fn has_open_node(thread: u32, node: NodeId, mount_paths: &MountPaths) -> bool {
+fn list_open_nodes(thread: u32, mount_paths: &MountPaths) -> BTreeSet<NodeId> {
     let read_file = |name: &str| {
         String::from_utf8_lossy(&fs::read(format!("/proc/{thread}/{name}")).unwrap_or_default()).into_owned()
     };
@@ -31,9 +40,11 @@ fn has_open_node(thread: u32, node: NodeId, mount_paths: &MountPaths) -> bool {
     let is_on_mount = |descriptor: &u32| {
         read_file(&format!("fdinfo/{descriptor}")).lines().any(|line| mount_ids.iter().any(|id| id == line))
     };
-    !mount_ids.is_empty()
-        && (list_numbers(&format!("/proc/{thread}/fd")).filter(is_on_mount))
-            .any(|descriptor| read_linked_node(format!("/proc/{thread}/fd/{descriptor}")) == Some(node))
+    if mount_ids.is_empty() {
+        return BTreeSet::new();
+    }
+    let descriptors = list_numbers(&format!("/proc/{thread}/fd")).filter(is_on_mount);
+    descriptors.filter_map(|descriptor| read_linked_node(format!("/proc/{thread}/fd/{descriptor}"))).collect()
 }
 
 /// The processor time that `thread` has had. `None` unless it is runnable, and visible to this process.

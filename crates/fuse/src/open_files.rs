@@ -105,7 +105,7 @@ impl Context {
             return Ok(data.len() as u32);
         }
         let (mut is_append, mut may_be_append) = (open_flags.0 & libc::O_APPEND != 0, false);
-        if vfs.is_append_ambiguous(handle, offset) {
+        if vfs.is_append_ambiguous(handle, offset, is_append) {
             match SystemCall::read(&self.mount, self.thread_id).await.filter(SystemCall::is_identified) {
                 Some(call) => is_append = call.get_append_flag().unwrap_or(is_append),
                 None => may_be_append = !is_append,

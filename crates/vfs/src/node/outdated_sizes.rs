@@ -25,6 +25,11 @@ impl Node {
         self.outdated_sizes.borrow_mut().insert(size);
     }
 
+    /// Whether the kernel can have computed the offset of an arriving write from another size than that of the file.
+    pub fn may_offset_be_outdated(&self) -> bool {
+        self.get_state().size.is_stale() || !self.outdated_sizes.borrow().is_empty()
+    }
+
     /// The next write computes its offset after this one has returned. The kernel raises its size to `end`, if there is one.
     pub(super) fn record_write_end(&self, end: Option<u64>) {
         if self.get_state().size.is_stale() {

@@ -2,6 +2,7 @@
 
 use bytes::Bytes;
 use pandofs_client::ThreadId;
+use pandofs_client::open_file::Level;
 
 use crate::state::pages::Activity;
 use crate::{Allocation, Caller, Error, HandleId, Vfs, WriteRequest};
@@ -37,12 +38,13 @@ impl Vfs {
         Ok(handle.file.read_at(offset, length as usize).await?)
     }
 
-    /// Whether it can matter if a write at `offset` is an append, because that is not certain to be the end of the file.
-    pub fn is_append_ambiguous(&self, id: HandleId, offset: u64) -> bool {
-        let is_end = |file: &pandofs_client::open_file::File| {
-            file.get_level() >= pandofs_client::open_file::Level::Write && file.get_size() == offset
-        };
-        self.get_handle(id).is_ok_and(|handle| !is_end(&handle.file))
+    /// Whether a flag of the call can matter for a write at `offset`. `is_append` is the flag of its handle. The kernel sends an
+    /// append with its own size as the offset, so a write elsewhere is none if that size was current.
+    pub fn is_append_ambiguous(&self, id: HandleId, offset: u64, is_append: bool) -> bool {
+        self.get_handle(id).is_ok_and(|handle| {
+            handle.file.get_level() < Level::Write
+                || handle.file.get_size() != offset && (is_append || handle.node.may_offset_be_outdated())
+        })
     }
 
     pub async fn write_data(&self, caller: &Caller<'_>, id: HandleId, request: WriteRequest<'_>) -> Result<(), Error> {

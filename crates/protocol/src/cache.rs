@@ -44,6 +44,8 @@ pub enum LeasedValue {
     Inode {
         attributes: Attributes,
         content: Option<Content>,
+        /// Set for a file that has no extended attribute and has never lost a name, so that no handle continues in another inode.
+        is_plain: bool,
     },
     /// The share of this shard in the times of the split `directory`.
     Partition {

@@ -46,6 +46,7 @@ impl Cache {
                 self.check_access(user, attributes.get_ownership(), attributes.kind, mask)?;
                 Reply::File(OpenFile { attributes, content, is_created: false, unchecked_size: None })
             }
+            Call::ListXattrs { inode } if self.is_plain_file(inode) => Reply::XattrNames(Vec::new()),
             Call::ListDirectory(ListDirectory { directory, cursor: NameHash::START, .. }) => {
                 self.check_access(user, self.find_ownership(directory)?.0, FileKind::Directory, AccessMask::READ)?;
                 let entries = self.read_value(shard, get_inode_key(directory), list_entries)?;
@@ -86,6 +87,12 @@ impl Cache {
 
     pub fn find_attributes(&self, inode: Inode) -> Option<Attributes> {
         self.read_value(self.shard_map.get_home_shard(inode), get_inode_key(inode), Value::get_attributes)
+    }
+
+    /// Whether `inode` is known to have no extended attribute, and never to have lost a name.
+    pub fn is_plain_file(&self, inode: Inode) -> bool {
+        let is_plain = |value: &Value| Some(value.get_inode_value()?.is_plain);
+        self.read_value(self.shard_map.get_home_shard(inode), get_inode_key(inode), is_plain) == Some(true)
     }
 
     fn find_ownership(&self, inode: Inode) -> Option<(Ownership, FileKind)> {

@@ -280,6 +280,7 @@ impl<'a> Mutation<'a> {
             values.update_inode(get_inode_key(inode), |value| {
                 value.set_attributes(attributes, content);
                 value.entries = is_directory_inode(inode).then(Default::default);
+                value.is_plain = !is_directory_inode(inode);
             });
         });
     }
@@ -321,7 +322,7 @@ impl<'a> Mutation<'a> {
     /// Keeps the content or the listing of `inode`.
     fn drop_attributes(&self, inode: Inode) {
         let (key, home) = (get_inode_key(inode), self.cache.shard_map.get_home_shard(inode));
-        self.update_inode(inode, |value| (value.attributes, value.times) = (None, None));
+        self.update_inode(inode, |value| (value.attributes, value.times, value.is_plain) = (None, None, false));
         for shard in self.cache.router.layout.list_shards().filter(|&shard| is_directory_inode(inode) && shard != home)
         {
             self.cache.get_shard(shard).borrow_mut().values.remove(key.lease);

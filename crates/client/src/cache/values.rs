@@ -47,6 +47,8 @@ pub(super) struct InodeValue {
     pub times: Option<Box<DirectoryTimes>>,
     /// Set if the response to a mutation has leased it, which shows that no other client was changing the inode.
     pub is_uncontended: bool,
+    /// See [`LeasedValue::Inode`]. It is `false` if that is unknown.
+    pub is_plain: bool,
 }
 
 impl Value {
@@ -150,8 +152,11 @@ impl Values {
         match (value, reply) {
             (LeasedValue::Access { ownership, is_split, .. }, _) => self.insert_access(key.inode, ownership, is_split),
             (LeasedValue::Name { name, target, .. }, _) => self.insert_name(key, &name, target),
-            (LeasedValue::Inode { attributes, content }, _) => {
-                self.update_inode(key, |value| value.set_attributes(attributes, content));
+            (LeasedValue::Inode { attributes, content, is_plain }, _) => {
+                self.update_inode(key, |value| {
+                    value.set_attributes(attributes, content);
+                    value.is_plain = is_plain;
+                });
             }
             (LeasedValue::Listing { .. }, Some(Reply::Page(page))) => {
                 let entries = page

@@ -30,6 +30,9 @@ impl File {
 
     /// Moves this handle to the revived file or the kept conflict copy in which it continues, if there is one.
     pub async fn update_inode(&self) -> Result<(), Error> {
+        if self.client.shared.connection.cache.get().is_some_and(|cache| cache.is_plain_file(self.buffer.get_inode())) {
+            return Ok(());
+        }
         self.buffer.check_location(&self.client).await
     }
 

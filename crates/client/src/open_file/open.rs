@@ -12,7 +12,7 @@ use pandofs_protocol::{
 use super::File;
 use super::acquisition::Caller;
 use super::buffer::{Activity, Buffer};
-use super::state::AccessEvent;
+use super::state::{AccessEvent, Level};
 use super::write_order::Barrier;
 use crate::error::expect_reply;
 use crate::open_file::version_changes::ChangeCount;
@@ -26,7 +26,7 @@ pub struct OpenOptions {
     pub truncate: bool,
     /// `O_EXCL`, for [`Client::create_and_open`].
     pub exclusive: bool,
-    /// Whether the handle will be [mappable](File::attach_cache), so that the open asks for [`Level::Map`](super::Level::Map).
+    /// Whether the handle will be [mappable](File::attach_cache), so that the open asks for [`Level::Map`].
     pub claims_mapping: bool,
 }
 
@@ -67,8 +67,26 @@ impl Opening {
     /// Reads the file, checks `access`, and obtains the level that the handle will probably need.
     async fn fetch_file(&mut self, sender: &Client, inode: Inode, options: OpenOptions) -> Result<OpenFile, Error> {
         let (table, mask) = (&self.client.shared.open_files, options.get_required_access());
-        let level = match mask.0 & AccessMask::WRITE.0 != 0 {
-            _ if table.find_buffer(inode).is_some() => None,
+        let is_writer = mask.0 & AccessMask::WRITE.0 != 0;
+        if let Some(buffer) = table.find_buffer(inode) {
+            // The leader can have evicted an idle holder, whose edits would then conflict with those of the next one.
+            let is_idle = {
+                let state = buffer.lock_state();
+                is_writer && !state.has_writers() && state.access.needs_confirmation()
+            };
+            let start_confirmation = || {
+                let caller = Caller { client: self.client.clone(), mask };
+                buffer.start_acquisition_task(&caller, buffer.get_level().max(Level::Write), false)
+            };
+            let confirmation = is_idle.then(start_confirmation);
+            let file = sender.fetch_permitted_file(inode, mask).await?;
+            if let Some(confirmation) = confirmation {
+                // After an error, the first edit repeats it.
+                let _ = sender.wait_cancellably(confirmation).await?;
+            }
+            return Ok(file);
+        }
+        let level = match is_writer {
             true if options.claims_mapping => Some(AccessLevel::Map),
             true => Some(AccessLevel::Write),
             false => {
@@ -248,7 +266,10 @@ impl Client {
         mode: u16,
         options: OpenOptions,
     ) -> Result<File, Error> {
-        let start_lease = || self.start_open(self.shared.connection.get_entry_shard(parent, name));
+        let get_shard = || self.shared.connection.get_entry_shard(parent, name);
+        let start_lease = || self.start_open(get_shard());
+        // The leader watches a new file for its holder, in this session or a later one.
+        let (shard, session) = (get_shard(), self.get_session(get_shard()).get_id());
         let (mut opening, lease, access) = (Opening::start(self), start_lease(), options.get_required_access());
         let (may_map, sent_at) = (options.claims_mapping, self.get_runtime().get_monotonic_time());
         let request = NewDelegation { buffer: opening.id, ticket: self.shared.open_files.allocate_ticket(), may_map };
@@ -264,7 +285,7 @@ impl Client {
             let grant = FileGrant {
                 level: if may_map { AccessLevel::Map } else { AccessLevel::Write },
                 sequence: Sequence::default(),
-                session: Sequence::default(),
+                session: session.filter(|_| shard == self.get_home_shard(file.attributes.inode)).unwrap_or_default(),
                 delegation: Some(Delegation { epoch: Epoch(file.content.version.time), may_grant_locks: may_map }),
                 visible: None,
                 tip: BranchTip::Visible,

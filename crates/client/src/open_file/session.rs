@@ -113,6 +113,10 @@ impl Buffer {
 }
 
 impl Session {
+    pub fn get_id(&self) -> Option<Sequence> {
+        self.id.get()
+    }
+
     /// Call before the leader can learn of the buffer `id`.
     pub fn start_watch(self: &Rc<Self>, client: &Client, id: BufferId) {
         self.watched_ids.borrow_mut().insert(id);

@@ -5,6 +5,7 @@ use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::rc::{Rc, Weak};
 use std::sync::Arc;
+use std::time::Duration;
 
 use pandofs_protocol::{BufferId, HolderId, Sequence};
 use pandofs_runtime::HashMap;
@@ -17,7 +18,10 @@ use super::session::Session;
 use super::shared_file::EditCounter;
 use crate::DEFAULT_CALL_TIMEOUT;
 use crate::file_clock::FileClock;
-use crate::{Client, Inode, LeaseKey, ThreadId, get_inode_key};
+use crate::hints::InodeCache;
+use crate::{Client, Inode, LeaseKey, ThreadId, VersionId, get_inode_key};
+
+const CLOSED_VERSION_GENERATION_SIZE: usize = 256;
 
 type ProcessComparison = Box<dyn Fn(ThreadId, ThreadId) -> bool>;
 
@@ -37,8 +41,12 @@ pub(crate) struct OpenFiles {
     /// The ids that running opens have sent, and that have no buffer yet. Each has the last recall that was answered for it.
     pub(super) opening_ids: RefCell<BTreeMap<BufferId, Sequence>>,
     pub(super) open_finished: Notify,
+    /// The version that the last `close` of a file has committed, and the monotonic time of that.
+    pub(super) closed_versions: RefCell<InodeCache<(VersionId, Duration)>>,
     /// Alive while a transaction runs that is not stalled.
     pub(super) transaction_slot: RefCell<Weak<()>>,
+    /// The edits up to this number precede the latest call that has waited for a commit.
+    pub(super) last_awaited_number: Cell<u64>,
     /// Notified when a transaction or a probe ends or stalls, and when edits are discarded.
     pub(super) commits_changed: Notify,
     pub(super) is_store_commit_scheduled: Cell<bool>,
@@ -64,7 +72,9 @@ impl OpenFiles {
             idle_ids: RefCell::default(),
             opening_ids: RefCell::default(),
             open_finished: Notify::new(),
+            closed_versions: RefCell::new(InodeCache::new(CLOSED_VERSION_GENERATION_SIZE)),
             transaction_slot: RefCell::default(),
+            last_awaited_number: Cell::new(0),
             commits_changed: Notify::new(),
             is_store_commit_scheduled: Cell::new(false),
             uses_page_caches: Cell::new(false),

@@ -15,7 +15,7 @@ use pandofs_protocol::{
 use pandofs_runtime::probe;
 
 use super::buffer::{Activity, Buffer};
-use super::state::{AccessEvent, EditBatch, Failure, Level, Linkage};
+use super::state::{AccessEvent, EditBatch, Failure, FileState, Level, Linkage};
 use crate::error::expect_reply;
 use crate::{Attributes, Client, Error, NamespaceError, TimeUpdate};
 
@@ -181,6 +181,9 @@ impl Member {
             buffer.has_edits_in_base.set(false);
             buffer.has_passed_probe.set(false);
             buffer.record_base_change();
+            if let Some(version) = attributes.version.filter(|_| buffer.has_activity(|each| each == Activity::Close)) {
+                buffer.get_table().closed_versions.borrow_mut().insert(attributes.inode, (version, buffer.get_time()));
+            }
             if (Attributes { version: shown.version, ..buffer.shared.get_attributes() }) != shown {
                 buffer.expire_attributes();
             }
@@ -284,17 +287,23 @@ impl Buffer {
             Disposition::Return
         } else if !is_closed || has_waiter {
             Disposition::Keep
-        } else if !can_have_pages
-            && !(has_activity(Activity::Close)
-                && (self.has_cache() && state.get_last_batch().is_some_and(|batch| batch.may_continue_append)
-                    || has_locks))
-        {
+        } else if !can_have_pages && !(has_activity(Activity::Close) && (self.expects_edit(&state) || has_locks)) {
             Disposition::Return
         } else if has_locks {
             Disposition::Keep
         } else {
             Disposition::Idle
         }
+    }
+
+    /// Whether a mount will probably edit the file again after this `close`: to continue an append, or because it has just
+    /// done so without another writer in between, as a loop of `echo >>` does. A new delegation would cost a log write.
+    fn expects_edit(&self, state: &FileState) -> bool {
+        let last_close = self.get_table().closed_versions.borrow_mut().get(state.get_base().inode);
+        let is_repetition = last_close.is_some_and(|(version, time)| {
+            version == state.get_base_version() && self.get_time() < time + self.client.get_timeouts().idle_return
+        });
+        self.has_cache() && (is_repetition || state.get_last_batch().is_some_and(|batch| batch.may_continue_append))
     }
 
     /// `manifest` is the result of the editor's last flush.

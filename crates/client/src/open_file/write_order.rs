@@ -20,6 +20,9 @@ use crate::{Client, Error, ThreadId};
 /// The maximum delay before a refused commit is repeated grows by this much with each attempt.
 const RETRY_DELAY_STEP: Duration = Duration::from_micros(500);
 
+/// The upload of a file with more unsaved bytes can take longer than a commit.
+const MAX_SHARED_COMMIT_BYTES: u64 = 256 << 10;
+
 /// What one call waits for.
 pub(crate) struct Barrier {
     goal: Goal,
@@ -188,6 +191,7 @@ impl Client {
                 return Err(error);
             }
             required.iter().for_each(|buffer| buffer.start_probe());
+            table.last_awaited_number.update(|number| number.max(last_number));
             if members.iter().any(|buffer| barrier.get_target().is_none_or(|target| target.id != buffer.id)) {
                 self.shared.chunks.shorten_upload_queue();
             }
@@ -226,15 +230,36 @@ impl Client {
     fn start_planned_transaction(&self, barrier: &Barrier, members: Vec<Rc<Buffer>>, last_number: Option<u64>) -> bool {
         let table = &self.shared.open_files;
         table.counter.pause_other_threads();
-        let is_current = last_number
-            .is_none_or(|number| barrier.plan_commit(&self.list_dirty_files(), number)[0].len() == members.len());
+        let files = self.list_dirty_files();
+        let is_current = last_number.is_none_or(|number| barrier.plan_commit(&files, number)[0].len() == members.len());
         if is_current {
+            let members =
+                last_number.and_then(|number| self.plan_shared_commit(barrier, &files, number)).unwrap_or(members);
             let slot = last_number.map(|_| Rc::new(()));
             slot.iter().for_each(|slot| *table.transaction_slot.borrow_mut() = Rc::downgrade(slot));
             self.start_transaction(members, slot);
         }
         table.counter.resume_other_threads();
         is_current
+    }
+
+    /// The members of a transaction that also serves the calls that have started to wait after `last_number`. Each would
+    /// otherwise need a transaction of its own, in turn. It omits those that could delay the call of `barrier`.
+    fn plan_shared_commit(&self, barrier: &Barrier, files: &[DirtyFile], last_number: u64) -> Option<Vec<Rc<Buffer>>> {
+        let is_delaying = |file: &DirtyFile| {
+            file.buffer.is_committing.get()
+                || file.buffer.get_first_write_delay(None).is_some()
+                || file.buffer.editor.get_dirty_bytes() > MAX_SHARED_COMMIT_BYTES
+        };
+        let later_files = || files.iter().filter(|file| file.first_number > last_number);
+        let end_number = later_files().find(|file| is_delaying(file)).map_or(u64::MAX, |file| file.first_number - 1);
+        let shared_number = self.shared.open_files.last_awaited_number.get().min(end_number);
+        if !barrier.collects_stores || matches!(barrier.goal, Goal::Recall(..)) || shared_number <= last_number {
+            return None;
+        }
+        let [members, _] = barrier.plan_commit(files, shared_number);
+        let is_prompt = members.iter().all(|file| file.first_number <= last_number || !is_delaying(file));
+        is_prompt.then(|| members.into_iter().map(|file| file.buffer.clone()).collect())
     }
 
     /// In the order of their first edits.

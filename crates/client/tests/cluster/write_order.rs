@@ -1,6 +1,7 @@
 //! No change becomes visible before the unsaved edits on which it depends.
 
 use std::cell::Cell;
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use futures_util::future::{join, join_all, join3};
@@ -228,5 +229,22 @@ fn a_running_commit_delays_other_threads() {
             };
             assert!(join(save_file, change_mode).await.1);
         }
+    });
+}
+
+/// The versions of one transaction have the same time.
+#[test]
+fn calls_that_wait_for_a_commit_share_the_next_one() {
+    run_test(1, async |fixture| {
+        let client = fixture.create_client(AUSTIN);
+        let names = Vec::from_iter((0..32).map(|index| index.to_string()));
+        let files = join_all(names.iter().map(|name| create_log(&client, name))).await;
+        let save_file = async |(index, file): (usize, &File)| {
+            fixture.cluster.simulation.sleep(Duration::from_micros(index as u64)).await;
+            file.append(b"x").await.and(file.sync().await).unwrap();
+            file.get_known_attributes().version.unwrap().time
+        };
+        let times = BTreeSet::from_iter(join_all(files.iter().enumerate().map(save_file)).await);
+        assert_eq!(times.len(), 2);
     });
 }

@@ -104,7 +104,7 @@ impl NamespaceService {
                 |value| !matches!(value, LeasedValue::Inode { attributes, .. } if is_withheld(attributes.inode)),
             );
             for value in values {
-                if let LeasedValue::Inode { attributes, content: Some(_) } = value {
+                if let LeasedValue::Inode { attributes, content: Some(_), .. } = value {
                     record_content(attributes.inode);
                 }
             }

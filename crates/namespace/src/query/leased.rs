@@ -98,7 +98,8 @@ impl LeaseReader<'_, '_> {
         {
             let is_readable = self.user.check_access(file.get_ownership(), file.record.kind, AccessMask::READ).is_ok();
             let content = (with_content && is_readable).then(|| file.get_content(file.get_version()));
-            self.values.push(LeasedValue::Inode { attributes, content });
+            let is_plain = file.record.tombstones.is_empty() && file.record.attributes.list_xattrs().next().is_none();
+            self.values.push(LeasedValue::Inode { attributes, content, is_plain });
         }
         Ok(())
     }
@@ -111,7 +112,7 @@ impl LeaseReader<'_, '_> {
         let header = self.reader.read_current_header(directory)?;
         if header.is_visible() && self.reader.state.shards.get_home_shard(directory) == self.reader.shard {
             let attributes = header.to_attributes(directory, self.reader.get_union(directory).as_deref());
-            self.values.push(LeasedValue::Inode { attributes, content: None });
+            self.values.push(LeasedValue::Inode { attributes, content: None, is_plain: false });
         }
         if header.is_visible() && header.is_split {
             self.values.push(LeasedValue::Partition { directory, times: header.get_times() });

@@ -57,7 +57,7 @@ fn get_opened_access(user: &User, call: &Call, reply: &Reply) -> HandleAccess {
 /// The inode that `user` can open for reading with `value` alone.
 fn find_readable_inode(user: &User, value: &LeasedValue) -> Option<Inode> {
     let (directory, ownership) = match value {
-        LeasedValue::Inode { attributes, content: Some(_) } => return Some(attributes.inode),
+        LeasedValue::Inode { attributes, content: Some(_), .. } => return Some(attributes.inode),
         LeasedValue::Inode { attributes, .. } if attributes.kind == FileKind::Directory => {
             (attributes.inode, attributes.get_ownership())
         }

@@ -24,6 +24,7 @@ mod replication;
 mod retirement;
 mod scenarios;
 mod stored_cluster;
+mod tool_counts;
 mod united_directories;
 mod usage;
 mod user_commands;

@@ -256,9 +256,12 @@ impl Machine {
             }
             Event::RowApplied(inode, row) => {
                 let is_new_epoch = self.get_row(inode).map(|row| row.epoch) != row.map(|row| row.epoch);
-                if let Some(DelegationRow { holder, buffer, .. }) = row.filter(|_| is_new_epoch) {
+                if let Some(DelegationRow { holder, buffer, may_map, .. }) = row.filter(|_| is_new_epoch) {
                     let request = WatchRequest { inode, holder, buffer, ticket: 0, has_pages: true };
                     self.watches.insert_watch(request, &mut self.sessions, context);
+                    if may_map {
+                        self.watches.record_reader(inode, (holder, buffer));
+                    }
                 }
                 self.update_file(inode, |file, sessions| file.apply_row(row, sessions, context));
             }

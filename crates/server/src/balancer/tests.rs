@@ -103,6 +103,21 @@ fn an_initial_map_is_even_and_a_large_site_reserves_nodes_for_the_topology_shard
 }
 
 #[test]
+fn no_node_leads_two_shards_while_another_leads_none() {
+    for data_shard_count in [17, 29, 37, 97] {
+        let layout = Layout::create_uniform(&["a"], data_shard_count + 3, data_shard_count);
+        let mut map = SiteMap::create_initial(&layout, SiteId(0));
+        for _ in 0..20 {
+            let observations = Vec::from_iter(map.list_members().map(|index| observe_node(&map, index, false)));
+            map = plan_map(&layout, &map, &observations, 2);
+        }
+        let mut leaders = Vec::from_iter(map.placements[1..].iter().map(|placement| placement.list_voters()[0]));
+        leaders.sort_unstable();
+        assert_eq!(leaders, Vec::from_iter(3..data_shard_count + 3));
+    }
+}
+
+#[test]
 fn added_nodes_receive_their_share_of_replicas_and_leaders() {
     let map = (3..6).fold(create_map(3), |map, index| apply_change(&map, &create_addition(index), None).unwrap());
     let map = run_until_stable(map, &[]);

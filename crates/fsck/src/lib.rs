@@ -25,5 +25,5 @@ mod tables;
 mod unions;
 
 pub use checker::SiteChecker;
-pub use online::{check_cluster, check_site};
+pub use online::{check_cluster, check_cluster_with_limit, check_site};
 pub use report::{ClusterReport, SiteReport, SplitDirectory, Violation, ViolationKind};

@@ -19,29 +19,50 @@ const MAX_ATTEMPT_COUNT: usize = 8;
 const MAX_CREATION_FAILURE_COUNT: usize = 2;
 const RETRY_DELAY: Duration = Duration::from_secs(1);
 
-/// Checks all sites that are neither retired nor awaiting their import, in parallel. Their snapshots are not taken at
-/// one instant.
+/// A site with more rows is checked alone, because a check keeps about 200 bytes of each row in memory.
+const MAX_CONCURRENT_ROW_COUNT: usize = 2_000_000;
+
+/// Checks all sites that are neither retired nor awaiting their import: small ones in parallel, and then large ones in
+/// turn. Their snapshots are not taken at one instant.
 pub async fn check_cluster(router: &Rc<ShardRouter>) -> ClusterReport {
+    check_cluster_with_limit(router, MAX_CONCURRENT_ROW_COUNT).await
+}
+
+/// [`check_cluster`], which checks a site alone if it has over `max_concurrent_row_count` rows.
+pub async fn check_cluster_with_limit(router: &Rc<ShardRouter>, max_concurrent_row_count: usize) -> ClusterReport {
     tracing::info!(target: "progress", "taking a snapshot of each site");
     let sites = list_active_sites(router, SITE_QUERY_TIMEOUT).await;
     let unimported_sites = list_unimported_sites(router, &sites, SITE_QUERY_TIMEOUT).await;
-    let sites = sites.into_iter().filter(|site| !unimported_sites.contains(site));
+    let sites = Vec::from_iter(sites.into_iter().filter(|site| !unimported_sites.contains(site)));
+    let attempts = join_all(sites.iter().map(|&site| try_check_site(router, site, max_concurrent_row_count))).await;
+    let mut reports = Vec::new();
+    for (site, report) in sites.into_iter().zip(attempts) {
+        reports.push(match report {
+            Some(report) => report,
+            None => check_site(router, site).await,
+        });
+    }
     ClusterReport {
-        sites: join_all(sites.map(|site| check_site(router, site))).await,
+        sites: reports,
         unimported_sites: unimported_sites.iter().map(|&site| router.layout.get_site_name(site).into()).collect(),
     }
 }
 
 /// A site of which no whole snapshot can be read gets an `Unreachable` violation.
 pub async fn check_site(router: &Rc<ShardRouter>, site: SiteId) -> SiteReport {
+    try_check_site(router, site, usize::MAX).await.expect("no site has that many rows")
+}
+
+/// Returns `None` if the site has over `max_row_count` rows.
+async fn try_check_site(router: &Rc<ShardRouter>, site: SiteId, max_row_count: usize) -> Option<SiteReport> {
     let (mut attempt_count, mut creation_failure_count) = (0, 0);
     loop {
         let error = match SiteSnapshot::create(router, site).await {
             Ok(snapshot) => {
-                let result = read_snapshot(router, site, &snapshot).await;
+                let result = read_snapshot(router, site, &snapshot, max_row_count).await;
                 snapshot.close().await;
                 match result {
-                    Ok(checker) => return router.runtime.run_blocking(move || checker.finish(site)).await,
+                    Ok(checker) => return router.runtime.run_blocking(move || Some(checker?.finish(site))).await,
                     Err(error) => error,
                 }
             }
@@ -54,18 +75,19 @@ pub async fn check_site(router: &Rc<ShardRouter>, site: SiteId) -> SiteReport {
         if attempt_count == MAX_ATTEMPT_COUNT || creation_failure_count == MAX_CREATION_FAILURE_COUNT {
             let mut violations = Violations::default();
             report!(violations, Unreachable, "not checked after {attempt_count} attempts: {error}");
-            return violations.into_report(router.layout.get_site_name(site));
+            return Some(violations.into_report(router.layout.get_site_name(site)));
         }
         router.runtime.sleep(RETRY_DELAY).await;
     }
 }
 
-/// Fetches a page from every shard while another thread decodes the previous pages.
+/// Fetches a page from every shard while another thread decodes the previous pages. Returns `None` after `max_row_count` rows.
 async fn read_snapshot(
     router: &ShardRouter,
     site: SiteId,
     snapshot: &SiteSnapshot,
-) -> Result<SiteChecker, SnapshotError> {
+    max_row_count: usize,
+) -> Result<Option<SiteChecker>, SnapshotError> {
     let range = KeyRange::new(Vec::new(), vec![FIRST_RESERVED_TAG]);
     let fetch_page = async |shard, range| Ok((shard, snapshot.scan_page(shard, range).await?));
     let mut checker = SiteChecker::new(&router.layout);
@@ -74,6 +96,9 @@ async fn read_snapshot(
     let (site_name, mut row_count) = (router.layout.get_site_name(site), 0);
     while !pages.is_empty() {
         row_count += pages.iter().map(|(_, rows)| rows.len()).sum::<usize>();
+        if row_count > max_row_count {
+            return Ok(None);
+        }
         tracing::info!(target: "progress", "checking {site_name}: {row_count} rows read");
         let cursors = pages.iter().filter_map(|(shard, rows)| Some((*shard, range.start_after(&rows.last()?.0))));
         let fetch = try_join_all(Vec::from_iter(cursors).into_iter().map(|(shard, range)| fetch_page(shard, range)));
@@ -87,5 +112,5 @@ async fn read_snapshot(
         (checker, next_pages) = join(decode, fetch).await;
         pages = next_pages?;
     }
-    Ok(checker)
+    Ok(Some(checker))
 }

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use futures_util::future::{join, join_all, poll_immediate};
 use pandofs_client::{Client, ConflictKind, Error};
-use pandofs_fsck::{SplitDirectory, ViolationKind, check_cluster, check_site};
+use pandofs_fsck::{SplitDirectory, ViolationKind, check_cluster, check_cluster_with_limit, check_site};
 use pandofs_runtime_sim::Simulation;
 use pandofs_transport::{NodeId, ShardId};
 
@@ -31,6 +31,9 @@ fn a_tree_with_every_kind_of_conflict_is_valid_and_equal_at_both_sites() {
         let split = SplitDirectory { path: b"outer/big".into(), entry_count: SPLIT_ENTRY_COUNT, shard_count: 4 };
         assert_eq!(report.sites[1].split_directories, [split]);
         assert_eq!(report.sites[1].entry_count, Some(SPLIT_ENTRY_COUNT + 25));
+
+        let sequential = check_cluster_with_limit(&cluster.administrator, 10).await;
+        assert_eq!(format!("{sequential:?}"), format!("{report:?}"));
     });
 }
 

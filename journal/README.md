@@ -91,6 +91,7 @@ describe the code as it was when they were written. [The manual](../README.md#do
 
 - [Baseline](baseline.md)
 - [The firm's peak](firm-peak.md)
+- [Where the time goes at full size](where-the-time-goes.md)
 - [Scaling](scaling.md)
 - [Measuring one site with few machines](feed-benchmark.md)
 - [Merge speed](merge-speed.md)

@@ -59,7 +59,7 @@ Three further rows were accepted earlier, and only their new cases were reviewed
 
 | Bug | State |
 |---|---|
-| Old bytes or `EPERM` on a watcher that a new leader does not know yet, or of a file on another shard than the commit's coordinator | **Not agreed.** No attempt is recorded. The leader could delay such replies by one poll interval, and wait for the other shards. That was built afterwards, and has not been reviewed. Nor has the exemption of a queued writer that never asked for pages, which is a choice of cost. |
+| Old bytes or `EPERM` on a watcher that a new leader does not know yet, or of a file on another shard than the commit's coordinator | **Not agreed.** No attempt is recorded. The leader could delay such replies by one poll interval, and wait for the other shards. That was built afterwards: see the [third review](#third-review). The exemption of a queued writer that never asked for pages is a choice of cost, and has not been reviewed. |
 
 ## Replaced tests
 
@@ -108,3 +108,44 @@ Each of these passes in its stricter form. Two runs of the history checker on re
 - The helpers of the `namespace` tests, `stream_handover.rs`, `mount_helper.rs`, `stored_cluster.rs` and the simulator's own changes.
 - The imported scenarios with changed expectations, and whether the new planted bugs are caught.
 - The new cases were not run against a planted bug.
+
+## Third review
+
+A third model, which had written none of this code, reviewed the later changes. These verdicts are model-reviewed.
+
+| Test and commit | Verdict | Evidence |
+|---|---|---|
+| `only_the_writer_changes_a_fileset`, 72362942 | **Weaker, because the product has changed.** | It required that a later `mkdir` fails while accepted edits cannot be saved. Now the edits are discarded, and the `mkdir` succeeds. So a marker outside the fileset can appear without the data, as after a lost lock. [Write order](../docs/open-files.md#write-order) says so, and P3 only links to that. The old assertion cannot hold beside the fence. The test is stricter about the handle, whose `write_at` and `sync` must fail too. |
+| The set-up of the popped join, 32b2834e | As strict | The observer pulls more sites, none of which has touched the names of the scenario. The second pull, which gives it only a part of the history, is unchanged. The first 200 seeds must still reach `crdt.join_popped`. |
+| The commit checker, 283493b0 | As strict | It skips a planned version only if its shard has no commit at that timestamp. With a counter added, it skipped none of the 7,218 versions of the open-file seeds 100 to 199. `open_file_commit_sent_twice` and `open_file_evicted_edits_rebased` still fail within 20 seeds, although other checks find them first. |
+| `allocation_that_outlasts_its_delegation_keeps_the_bytes_of_the_next_holder`, bcf5912e | As strict | Without `exclude_zeros` in `Node::write_back`, it fails on the saved content. It also still requires `UncertainStores`, which only the race causes. |
+| `open_rejects_unsupported_format`, e9ac1e1a, and its counterpart for segments, 8195d385 | As strict | Version 2 has become valid, and each uses the next version. The stored clusters open version 1. |
+| Incompressible test content, 8195d385 | As strict | The lengths, labels and limits are the same. A search of the tests that limit links or disks found no other whose outcome depends on the size of compressible content. So outside `chunks`, no test of lag, full disks or recovery points has compressed chunks of a relevant size. |
+| `run_and_rows_keep_every_write_of_a_key_in_order`, 2209c33f | As strict | Its letters were tags of history rows, which a run refuses. The new keys have the same order and roles. |
+
+### Refreshes at a new leader and on other shards
+
+The fix 92482eb1 is accepted, from reading. A shard creates its refreshes when it prepares the commit, so a `Committed` report cannot precede them.
+The timeout of `wait_for_other_shards` exceeds the 8 s after which a running watcher fences itself.
+
+- A new leader registers a reported watch only after it has read the file, and that read waits for a prepared transaction. If that takes beyond the
+  first 250 ms of the term, a reply can miss a watcher that has reached the leader in time. It was not reproduced.
+- No test combines a change of leader with a commit on several shards.
+
+### Large cuts, runs, frames and compression on real processes
+
+No lost data and no wrong answer was found. The build was 90e86774, on tmpfs and on 4 cores of a busy machine. Two further runs with an upgrade passed on
+1b7d5997 and 0ba7c4c7. So did the simulator's seeds 200 to 499 on the first build, and 1000 to 1159 on the second.
+
+| Workload | Faults during the merge | Checks |
+|---|---|---|
+| 10 runs of two or three backlogs, each of 5,000 to 15,000 random calls through mounts and of races between the sites. Four began on 0.3.0, and were upgraded with a backlog | Kills, pauses, wiped disks, a restart of a whole site, and short partitions. One run had a relay, a drain, the loss and retirement of the origin, and an import | The origin's tree, contents and usage at the receiver; causal order through open descriptors and in snapshots taken during the merge; mappings; earlier snapshots and their restores; `fsck` |
+| 5 runs of `catch-up` or `feed` with 150,000 calls, three of them with `--shared-paths` | Kills, pauses and wiped disks | Those of the benchmark |
+| 133 files of 511 bytes to 3 MiB, with seven kinds of content, and random edits | Flipped bits in frames, frame tables and proofs, on two and on three replicas; a wiped third replica | Whole files and ranges at both sites |
+
+One limit showed. If two replicas of a chunk have damage in different frames and the third is wiped, reads of ranges still succeed, but the site has no whole
+replica. A read repairs only from its own site, so the site stays in that state until the scrub. If the other site loses its replicas too, its reads fail with `EIO`,
+because nothing combines the intact frames of several replicas.
+
+Seed 183 had once exceeded the simulator's 120 s of real time. It passes in 13 s of CPU time in the `dev` profile, and its profile is flat. It combines five sites
+with a run for each step, parts of 64 bytes and a checkpoint for each 8 KiB. So a busy machine can explain the timeout, which did not recur.

@@ -1,17 +1,29 @@
 //! Measures the time that the replicas of the topology shard spend on each directory operation. The cluster is simulated,
-//! so every run does the same work, without sockets and disks. See `journal/topology-shard.md`.
+//! so every run does the same work, without sockets and disks. Four sites write during a partition, and the fifth then merges
+//! all of that. See `journal/topology-shard.md`.
 //!
-//! Usage: `cargo run --release -p pandofs-namespace --example measure_topology_shard [DIRECTORY_COUNT [CALL_COUNT]]`
+//! Usage: `cargo run --release -p pandofs-namespace --example measure_topology_shard [DIRECTORY_COUNT [CALL_COUNT [TRAFFIC]]]`
+//!
+//! | `TRAFFIC` | Directories |
+//! |---|---|
+//! | `open` | All have mode 755, and each is moved by one site |
+//! | `project` | They are below one of mode 770 |
+//! | `umask` | All have mode 750 |
+//! | `mixed` | One in a hundred has mode 700, so that moves keep entering and leaving private ones |
+//! | `shared` | All sites move the same ones, and create the same names |
 
 #[expect(dead_code, reason = "the tests use the other calls")]
 #[path = "../tests/cluster/session.rs"]
 mod session;
 
 use std::cell::{Cell, RefCell};
+use std::slice;
 use std::time::Duration;
 
 use futures_util::future::join_all;
 use pandofs_protocol::Inode;
+use pandofs_runtime::counters::read_counters;
+use pandofs_runtime::hash::mix_bits;
 use pandofs_runtime_sim::Simulation;
 use pandofs_server::{NodeOptions, SimulatedCluster};
 use pandofs_transport::{Layout, NodeId, ShardId, SiteId};
@@ -21,13 +33,14 @@ use self::session::Session;
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
-const WRITER: SiteId = SiteId(1);
 const READER: SiteId = SiteId(0);
+const WRITERS: [SiteId; 4] = [SiteId(1), SiteId(2), SiteId(3), SiteId(4)];
 const SESSION_COUNT: usize = 64;
 /// Each level has twice as many directories as the one above, as in the `metadata` benchmark.
 const LEVEL_COUNT: u32 = 11;
-const COLLECTION_TIME: Duration = Duration::from_secs(60);
+const SETTLING_TIME: Duration = Duration::from_secs(10);
 
+#[derive(Clone)]
 struct Directory {
     parent: Inode,
     name: String,
@@ -36,6 +49,7 @@ struct Directory {
 
 struct Workload<'a> {
     cluster: &'a SimulatedCluster,
+    traffic: &'a str,
     sessions: Vec<Session>,
     levels: Vec<Vec<Inode>>,
     movable_directories: RefCell<Vec<Directory>>,
@@ -58,9 +72,15 @@ impl Workload<'_> {
     }
 
     async fn make_directory(&self, session: &Session, level: usize) -> (Inode, Directory) {
-        let name = format!("d{:010x}", self.name_count.replace(self.name_count.get() + 1));
-        let parent = self.draw_parent(level);
-        (session.make_directory(parent, &name).await.expect("mkdir succeeds"), Directory { parent, name, level })
+        let (number, parents) = (self.name_count.replace(self.name_count.get() + 1), &self.levels[level - 1]);
+        let (parent, name) = (parents[mix_bits(number) as usize % parents.len()], format!("d{number:010x}"));
+        let mode = match self.traffic {
+            "umask" => 0o750,
+            "mixed" if self.draw_index(100) == 0 => 0o700,
+            _ => 0o755,
+        };
+        let inode = session.make_directory_with_mode(parent, &name, mode).await.expect("mkdir succeeds");
+        (inode, Directory { parent, name, level })
     }
 
     async fn run_calls(&self, call_count: usize, call: impl AsyncFn(&Session)) {
@@ -86,6 +106,20 @@ impl Workload<'_> {
         }
     }
 
+    /// The workload of the writer with `index`.
+    fn fork_workload(&self, index: usize) -> Self {
+        let (is_shared, directories) = (self.traffic == "shared", self.movable_directories.borrow());
+        let (start, step) = if is_shared { (0, 1) } else { (index, WRITERS.len()) };
+        Self {
+            sessions: open_sessions(self.cluster, WRITERS[index]),
+            levels: self.levels.clone(),
+            movable_directories: RefCell::new(directories.iter().skip(start).step_by(step).cloned().collect()),
+            empty_directories: RefCell::default(),
+            name_count: Cell::new(self.name_count.get() + ((start as u64) << 32)),
+            ..*self
+        }
+    }
+
     /// Half of the calls are moves, 29% `mkdir` and 21% `rmdir`.
     async fn make_call(&self, session: &Session) {
         match self.draw_index(100) {
@@ -106,6 +140,10 @@ impl Workload<'_> {
             }
         }
     }
+}
+
+fn open_sessions(cluster: &SimulatedCluster, site: SiteId) -> Vec<Session> {
+    Vec::from_iter((0..SESSION_COUNT).map(|_| Session::open(cluster, site.0)))
 }
 
 /// The leader and a follower.
@@ -130,30 +168,36 @@ async fn measure_phase(cluster: &SimulatedCluster, site: SiteId, title: &str, co
 fn main() {
     let [directory_count, call_count] = [1, 2]
         .map(|index| std::env::args().nth(index).map_or(100_000, |text| text.parse().expect("a count is a number")));
+    let traffic = std::env::args().nth(3).unwrap_or("open".into());
+    assert!(["open", "project", "umask", "mixed", "shared"].contains(&&traffic[..]), "unknown traffic {traffic}");
     Simulation::run(1, async |simulation| {
         // With this many nodes, those of the topology shard hold no other shard.
-        let layout = Layout::create_uniform(&["austin", "munich"], 12, 3);
+        let layout = Layout::create_uniform(&["sydney", "austin", "munich", "bengaluru", "hsinchu"], 12, 3);
         let cluster = &*SimulatedCluster::start(simulation, layout, NodeOptions::default()).await;
-        let mut workload = Workload {
-            cluster,
-            sessions: Vec::from_iter((0..SESSION_COUNT).map(|_| Session::open(cluster, WRITER.0))),
-            levels: vec![vec![Inode::ROOT]],
-            movable_directories: RefCell::default(),
-            empty_directories: RefCell::default(),
-            name_count: Cell::default(),
-        };
+        let (sessions, top_mode) = (open_sessions(cluster, READER), if traffic == "project" { 0o770 } else { 0o755 });
+        let top = sessions[0].make_directory_with_mode(Inode::ROOT, "top", top_mode).await.expect("mkdir succeeds");
+        let (movable_directories, empty_directories, name_count) = Default::default();
+        let (traffic, levels) = (&traffic[..], vec![vec![top]]);
+        let mut workload =
+            Workload { cluster, traffic, sessions, levels, movable_directories, empty_directories, name_count };
         workload.create_tree(directory_count).await;
-        simulation.sleep(COLLECTION_TIME).await;
-        simulation.partition_sites(&[&[READER], &[WRITER]]);
+        simulation.sleep(SETTLING_TIME).await;
+        simulation.partition_sites(&Vec::from_iter([READER].iter().chain(&WRITERS).map(slice::from_ref)));
 
         println!("{:20}{:>14}{:>12}{:>16}", "µs per operation", "event loop", "workers", "longest run");
-        let calls = workload.run_calls(call_count, async |session| workload.make_call(session).await);
-        measure_phase(cluster, WRITER, "local", call_count, calls).await;
-        simulation.heal_network();
-        measure_phase(cluster, READER, "merged", call_count, cluster.wait_for_replication()).await;
-        measure_phase(cluster, READER, "collected", call_count, simulation.sleep(COLLECTION_TIME)).await;
-        measure_phase(cluster, READER, "idle", call_count, simulation.sleep(COLLECTION_TIME)).await;
-        let statistics = Session::open(cluster, READER.0).get_statistics().await;
-        println!("{statistics:?}");
+        let run_writer = async |index| {
+            let workload = workload.fork_workload(index);
+            workload.run_calls(call_count / WRITERS.len(), async |session| workload.make_call(session).await).await;
+        };
+        let calls = join_all((0..WRITERS.len()).map(run_writer));
+        measure_phase(cluster, WRITERS[0], "local", call_count / WRITERS.len(), calls).await;
+        let counters = read_counters();
+        measure_phase(cluster, READER, "merged", call_count, cluster.pull_operations(READER, &WRITERS)).await;
+        for (name, total) in read_counters().into_iter().filter(|(name, _)| name.starts_with("merges")) {
+            let count = total - counters.get(&name).unwrap_or(&0);
+            if count > 0 && !name.ends_with("_us") {
+                println!("{name:<44}{count:>12}");
+            }
+        }
     });
 }

@@ -158,5 +158,7 @@ pub fn evaluate_merge(topology: &mut Topology, records: &[(Inode, DirectoryRecor
     let mut batch = MergeBatch::new(records.iter().map(create_update).collect());
     while batch.check_next_records(topology) {}
     let written = batch.evaluate_dependent_records(topology).written.clone();
-    (batch.collect_effects().1, written)
+    let (updates, mut effects) = batch.finish();
+    effects.add_independent_effects(&updates);
+    (effects, written)
 }

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use pandofs_crdt::{
     AccessRegister, DirectoryRecord, DirectoryState, Entry as StoredEntry, FileKind, FileRecord, Inode, Location,
 };
-use pandofs_namespace::rows::{AccessRace, Header, LoggedMove, RowKey, TokenSecret, decode_displaced_row};
+use pandofs_namespace::rows::{AccessRace, CheckState, Header, LoggedMove, RowKey, TokenSecret, decode_displaced_row};
 use pandofs_protocol::limits::validate_name;
 use pandofs_protocol::{ShardMap, Touch};
 use pandofs_runtime::codec::{DecodeError, decode, encode};
@@ -140,7 +140,15 @@ impl SiteChecker {
                 decode::<LoggedMove>(value)?;
             }
             RowKey::VacatedName(_) => decode::<pandofs_crdt::VacatedName>(value).map(drop)?,
-            RowKey::UnpublishedRestriction(_) | RowKey::PathChange { .. } => {}
+            RowKey::UnpublishedRestriction(_) => {}
+            RowKey::PathChange { .. } if CheckState::decode(value).is_some() => {}
+            RowKey::PathChange { directory, .. } => {
+                report!(
+                    self.violations,
+                    WrongDerivedState,
+                    "a path change of directory {directory} has an invalid value"
+                );
+            }
             RowKey::Unlinked(..) | RowKey::Truncated(_) => {
                 decode::<pandofs_namespace::rows::DiscardedVersion>(value).map(drop)?
             }

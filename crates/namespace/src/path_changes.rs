@@ -51,9 +51,9 @@ impl From<PathChangeKey> for PathChange {
     }
 }
 
-/// The value of a row: what the last [search](crate::merge) has found.
+/// The value of a row: what the last search of a merge has found.
 #[derive(Clone, Copy, PartialEq, Eq)]
-pub(crate) enum CheckState {
+pub enum CheckState {
     /// No search has seen the change, so the directory can have gained a barrier.
     Unchecked,
     /// The former parent can exclude a user whom the parent admits.
@@ -69,13 +69,13 @@ impl CheckState {
     fn encode(self) -> &'static [u8] {
         match self {
             Self::Unchecked => &[],
-            Self::Exposing => &[1],
-            Self::Harmless => &[2],
+            Self::Exposing => &[0, 1],
+            Self::Harmless => &[0, 2],
         }
     }
 
-    fn decode(value: &[u8]) -> Self {
-        [Self::Harmless, Self::Exposing].into_iter().find(|each| each.encode() == value).unwrap_or(Self::Unchecked)
+    pub fn decode(value: &[u8]) -> Option<Self> {
+        [Self::Harmless, Self::Unchecked, Self::Exposing].into_iter().find(|each| each.encode() == value)
     }
 }
 
@@ -105,7 +105,8 @@ impl PathChangeIndex {
             update_newest(&mut self.departures, (parent, directory), timestamp, value.is_some());
         }
         let key = PathChangeKey { timestamp, directory, former_parent };
-        match value.map_or(CheckState::Harmless, CheckState::decode) {
+        match value.map_or(CheckState::Harmless, |value| CheckState::decode(value).expect("the value is a check state"))
+        {
             CheckState::Harmless => self.marked.remove(&key),
             check_state => self.marked.insert(key, check_state),
         };

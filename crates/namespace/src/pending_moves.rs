@@ -12,9 +12,10 @@ use std::num::NonZeroU64;
 
 use pandofs_crdt::{Inode, Topology};
 use pandofs_runtime::{HashSet, probe};
-use pandofs_store::{JobAborted, JobStep, LockId, LockMode};
+use pandofs_store::{JobAborted, JobStep, LockId, LockMode, LockSet};
 
 use crate::locks::{DIRECTORY_LOCK_KIND, get_directory_lock};
+use crate::topology_mirror::TopologyMirror;
 
 /// The first of `start` and its possible ancestors that `is_match`, which also gets the number of steps since `start` or the
 /// last pending parent.
@@ -38,23 +39,43 @@ pub(crate) fn find_possible_ancestor<E>(
     Ok(None)
 }
 
-/// The job must hold the lock of `directory` exclusively.
-pub(crate) fn set_pending_parent(step: &mut JobStep, directory: Inode, parent: Inode) {
-    step.set_pending_value(get_directory_lock(directory), NonZeroU64::new(parent.0));
+/// Makes `locks` state the new parent of each directory of `moves`. The job must hold the locks of those exclusively.
+pub(crate) fn add_pending_parents(locks: LockSet, moves: impl IntoIterator<Item = (Inode, Inode)>) -> LockSet {
+    let create_value =
+        |(directory, parent): (Inode, Inode)| Some((get_directory_lock(directory), NonZeroU64::new(parent.0)?));
+    locks.with_pending_values(moves.into_iter().filter_map(create_value))
 }
 
 /// Whether a move of the directory of `lock` into `parent` can close a cycle with the pending parents.
-pub(crate) fn is_move_opposed(topology: &Topology, step: &JobStep, lock: LockId, parent: Inode) -> bool {
-    let get_pending_value = |lock| Ok::<_, Infallible>(step.get_pending_value(lock));
-    let is_moved = |ancestor, _| get_directory_lock(ancestor) == lock;
-    find_possible_ancestor(topology, parent, get_pending_value, is_moved) != Ok(None)
+pub(crate) async fn is_move_opposed(
+    mirror: &TopologyMirror,
+    step: &mut JobStep,
+    lock: LockId,
+    parent: Inode,
+) -> Result<bool, JobAborted> {
+    loop {
+        let find_ancestor = |topology: &Topology, is_match: &dyn Fn(Inode) -> bool| {
+            let get_pending_value = |lock| Ok::<_, Infallible>(step.get_pending_value(lock));
+            let Ok(ancestor) = find_possible_ancestor(topology, parent, get_pending_value, |each, _| is_match(each));
+            ancestor
+        };
+        if let Some(topology) = mirror.try_borrow_paths(find_ancestor) {
+            return Ok(find_ancestor(&topology, &|ancestor| get_directory_lock(ancestor) == lock).is_some());
+        }
+        mirror.catch_up(step).await?;
+    }
 }
 
 /// Requests the lock of each local move that can close a cycle with the job's pending parents, or whose parent is unknown.
-pub(crate) fn request_opposed_moves(topology: &Topology, step: &mut JobStep) -> Result<(), JobAborted> {
-    for (lock, parent) in step.list_pending_values() {
-        let is_opposed = |parent: NonZeroU64| is_move_opposed(topology, step, lock, Inode(parent.get()));
-        if lock.get_kind() == DIRECTORY_LOCK_KIND && parent.is_none_or(is_opposed) {
+pub(crate) async fn request_opposed_moves(mirror: &TopologyMirror, step: &mut JobStep) -> Result<(), JobAborted> {
+    for (lock, parent) in
+        step.list_pending_values().into_iter().filter(|(lock, _)| lock.get_kind() == DIRECTORY_LOCK_KIND)
+    {
+        let is_opposed = match parent {
+            Some(parent) => is_move_opposed(mirror, step, lock, Inode(parent.get())).await?,
+            None => true,
+        };
+        if is_opposed {
             probe!("namespace.merge_opposes_pending_move");
             step.request_lock(lock, LockMode::Shared)?;
         }

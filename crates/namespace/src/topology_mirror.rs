@@ -95,6 +95,14 @@ impl TopologyMirror {
         &self,
         find_directory: impl Fn(&Topology, &dyn Fn(Inode) -> bool) -> Option<Inode>,
     ) -> Option<Ref<'_, Topology>> {
+        self.try_borrow_paths(find_directory).or_else(|| self.is_loaded().then(|| self.borrow()))
+    }
+
+    /// Like [`Self::borrow_paths`], but `None` if that needs all deferred rows.
+    pub fn try_borrow_paths(
+        &self,
+        find_directory: impl Fn(&Topology, &dyn Fn(Inode) -> bool) -> Option<Inode>,
+    ) -> Option<Ref<'_, Topology>> {
         for _ in 0..MAX_PATH_ROW_COUNT {
             let topology = self.topology.borrow();
             let is_deferred = |inode| self.is_deferred(&topology, inode);
@@ -110,7 +118,7 @@ impl TopologyMirror {
                 Some(_) => break,
             }
         }
-        self.is_loaded().then(|| self.borrow())
+        None
     }
 
     /// Replaces all records, and removes the unions.

@@ -7,10 +7,11 @@
 use std::cell::{Cell, RefCell};
 use std::mem;
 use std::rc::{Rc, Weak};
-use std::sync::{Arc, Mutex};
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, Mutex, MutexGuard, Once, RwLock, RwLockWriteGuard};
 use std::time::Duration;
 
-use pandofs_crdt::{Inode, Topology};
+use pandofs_crdt::{Inode, RecordSummary, Topology};
 use pandofs_runtime::{SharedRuntime, probe};
 use pandofs_storage::{ScanLimit, Table};
 use pandofs_store::{JobAborted, JobStep, Write, WriteBatch};
@@ -28,34 +29,36 @@ const LOAD_POLL_INTERVAL: Duration = Duration::from_millis(10);
 const POISON_MESSAGE: &str = "a panic ends the process";
 
 /// The committed `Directory`, `Union`, `PathChange` and `SearchAccess` rows.
-#[derive(Default)]
-pub(crate) struct JobTopology {
-    pub topology: Topology,
-    pub index: DirectoryIndex,
-    pub path_changes: PathChangeIndex,
-    pub search_accesses: SearchAccessIndex,
-    is_loaded: bool,
+pub(crate) struct JobTopology<'a> {
+    pub topology: &'a Topology,
+    pub index: &'a mut DirectoryIndex,
+    pub path_changes: &'a PathChangeIndex,
+    pub search_accesses: &'a SearchAccessIndex,
 }
 
-impl JobTopology {
-    fn apply_writes(&mut self, writes: &WriteBatch) {
-        let mut directories: Vec<(Inode, Option<&[u8]>)> = Vec::new();
-        for write in writes.iter() {
+/// They are updated after the topology, while the next merge can already read that.
+#[derive(Default)]
+struct Indexes {
+    directories: DirectoryIndex,
+    path_changes: PathChangeIndex,
+    search_accesses: SearchAccessIndex,
+}
+
+impl Indexes {
+    fn apply_update(&mut self, IndexUpdate { rows, records }: IndexUpdate) {
+        for write in rows.writes.iter() {
             let value = get_written_value(&write);
             match RowKey::decode(write.get_key()) {
-                Some(RowKey::Directory(inode)) => directories.push((inode, value)),
-                Some(RowKey::Union(member)) => {
-                    self.topology.set_union(member, value.map(|value| Arc::new(decode_stored(value))));
-                }
                 Some(RowKey::SearchAccess(directory)) => {
-                    self.search_accesses.set_access(directory, value.map(decode_stored))
+                    self.search_accesses.set_access(directory, value.map(decode_stored));
                 }
                 Some(key) => self.path_changes.mirror_row(&key, value),
                 None => {}
             }
         }
-        let Self { topology, index, is_loaded, .. } = self;
-        topology.load_rows(directories, *is_loaded, |inode, before, after| index.replace_record(inode, before, after));
+        for (inode, before, after) in records {
+            self.directories.replace_record(inode, before.as_ref(), after.as_ref());
+        }
     }
 }
 
@@ -65,21 +68,66 @@ struct Queue {
     row_count: usize,
 }
 
-/// The copy of one table.
+/// Rows that the topology has, and each of their records before and after.
+struct IndexUpdate {
+    rows: Queue,
+    records: Vec<(Inode, Option<RecordSummary>, Option<RecordSummary>)>,
+}
+
+/// The copy of one table. A thread locks `topology` before `indexes`.
 #[derive(Default)]
 struct Shared {
-    copy: Mutex<JobTopology>,
+    topology: RwLock<Topology>,
+    indexes: Mutex<Indexes>,
     queue: Mutex<Queue>,
+    index_queue: Mutex<Vec<IndexUpdate>>,
+    is_loaded: AtomicBool,
 }
 
 impl Shared {
-    fn access_copy<T>(&self, access: impl FnOnce(&mut JobTopology) -> T) -> T {
-        let copy = &mut *self.copy.lock().expect(POISON_MESSAGE);
-        let Queue { writes, .. } = mem::take(&mut *self.queue.lock().expect(POISON_MESSAGE));
-        if !writes.is_empty() {
-            copy.apply_writes(&writes);
+    /// Applies the queue to the topology.
+    fn update_topology(&self) -> RwLockWriteGuard<'_, Topology> {
+        let mut topology = self.topology.write().expect(POISON_MESSAGE);
+        let rows = mem::take(&mut *self.queue.lock().expect(POISON_MESSAGE));
+        if rows.row_count == 0 {
+            return topology;
         }
-        access(copy)
+        let mut directories: Vec<(Inode, Option<&[u8]>)> = Vec::with_capacity(rows.row_count);
+        for write in rows.writes.iter() {
+            let value = get_written_value(&write);
+            match RowKey::decode(write.get_key()) {
+                Some(RowKey::Directory(inode)) => directories.push((inode, value)),
+                Some(RowKey::Union(member)) => {
+                    topology.set_union(member, value.map(|each| Arc::new(decode_stored(each))))
+                }
+                _ => {}
+            }
+        }
+        let mut records = Vec::with_capacity(directories.len());
+        topology.load_rows(directories, self.is_loaded.load(Ordering::Relaxed), |inode, before, after| {
+            records.push((inode, before.cloned(), after.cloned()));
+        });
+        self.index_queue.lock().expect(POISON_MESSAGE).push(IndexUpdate { rows, records });
+        topology
+    }
+
+    /// Applies what [`Self::update_topology`] has applied to the topology.
+    fn update_indexes(&self) -> MutexGuard<'_, Indexes> {
+        let mut indexes = self.indexes.lock().expect(POISON_MESSAGE);
+        let updates = mem::take(&mut *self.index_queue.lock().expect(POISON_MESSAGE));
+        updates.into_iter().for_each(|update| indexes.apply_update(update));
+        indexes
+    }
+
+    fn apply_queues(&self) {
+        drop(self.update_topology());
+        drop(self.update_indexes());
+    }
+
+    fn access_copy<T>(&self, access: impl FnOnce(&mut JobTopology) -> T) -> T {
+        let topology = &*self.update_topology();
+        let Indexes { directories: index, path_changes, search_accesses } = &mut *self.update_indexes();
+        access(&mut JobTopology { topology, index, path_changes, search_accesses })
     }
 
     fn enqueue_writes<'a>(&self, writes: impl Iterator<Item = Write<&'a [u8]>>) {
@@ -91,7 +139,9 @@ impl Shared {
     }
 
     fn get_queued_row_count(&self) -> usize {
-        self.queue.lock().expect(POISON_MESSAGE).row_count
+        let unindexed_count: usize =
+            self.index_queue.lock().expect(POISON_MESSAGE).iter().map(|each| each.rows.row_count).sum();
+        unindexed_count + self.queue.lock().expect(POISON_MESSAGE).row_count
     }
 }
 
@@ -145,12 +195,12 @@ impl TopologyWorker {
                     shared.enqueue_writes(
                         rows.iter().map(|(key, value)| Write::Put { key: &key[..], value: &value[..] }),
                     );
-                    worker.run_in_background(&shared, |_| {}).await;
+                    worker.run_in_background(&shared, Shared::apply_queues).await;
                 }
             }
-            let finish_loading = |copy: &mut JobTopology| {
-                copy.is_loaded = true;
-                copy.index.finish_loading();
+            let finish_loading = |shared: &Shared| {
+                shared.access_copy(|copy| copy.index.finish_loading());
+                shared.is_loaded.store(true, Ordering::Relaxed);
             };
             worker.run_in_background(&shared, finish_loading).await;
             worker.is_loaded.update(|is_loaded| is_loaded || is_current());
@@ -178,13 +228,47 @@ impl TopologyWorker {
         CommitLog(log)
     }
 
-    /// Runs `computation` like [`JobStep::run_computation`]. It must not change the topology. The job's computations move to other
-    /// threads if this one would otherwise block the event loop.
+    /// Runs `computation` like [`JobStep::run_computation`]. The job's computations move to other threads if this one would otherwise
+    /// block the event loop.
     pub async fn run_computation<T: Send + 'static>(
         self: &Rc<Self>,
         step: &mut JobStep,
         computation: impl FnOnce(&mut JobTopology) -> T + Send + 'static,
     ) -> Result<T, JobAborted> {
+        Ok(self.run_on_shared(step, [|shared: &Shared| shared.access_copy(computation)]).await?.remove(0))
+    }
+
+    /// Like [`Self::run_computation`], without waiting for the indexes. `evaluation` must undo its changes.
+    pub async fn run_evaluation<T: Send + 'static>(
+        self: &Rc<Self>,
+        step: &mut JobStep,
+        evaluation: impl FnOnce(&mut Topology) -> T + Send + 'static,
+    ) -> Result<T, JobAborted> {
+        Ok(self.run_on_shared(step, [|shared: &Shared| evaluation(&mut shared.update_topology())]).await?.remove(0))
+    }
+
+    /// Like [`Self::run_evaluation`], for `readers` that run at the same time.
+    pub async fn run_readers<T: Send + 'static>(
+        self: &Rc<Self>,
+        step: &mut JobStep,
+        readers: impl IntoIterator<Item = impl FnOnce(&Topology) -> T + Send + 'static>,
+    ) -> Result<Vec<T>, JobAborted> {
+        let update = Arc::new(Once::new());
+        let computations = readers.into_iter().map(|reader| {
+            let update = update.clone();
+            move |shared: &Shared| {
+                update.call_once(|| drop(shared.update_topology()));
+                reader(&shared.topology.read().expect(POISON_MESSAGE))
+            }
+        });
+        self.run_on_shared(step, computations).await
+    }
+
+    async fn run_on_shared<T: Send + 'static>(
+        self: &Rc<Self>,
+        step: &mut JobStep,
+        computations: impl IntoIterator<Item = impl FnOnce(&Shared) -> T + Send + 'static>,
+    ) -> Result<Vec<T>, JobAborted> {
         while !self.is_loaded.get() {
             step.sleep(LOAD_POLL_INTERVAL).await?;
         }
@@ -192,8 +276,12 @@ impl TopologyWorker {
             probe!("namespace.topology_worker_busy");
             step.offload_computations()?;
         }
-        let (user, shared) = (self.users.clone(), self.shared.borrow().clone());
-        let result = step.run_computation(move || shared.access_copy(computation)).await;
+        let user = self.users.clone();
+        let computations = Vec::from_iter(computations.into_iter().map(|computation| {
+            let shared = self.shared.borrow().clone();
+            move || computation(&shared)
+        }));
+        let result = step.run_computations(computations).await;
         drop(user);
         self.apply_long_queue();
         result
@@ -219,7 +307,7 @@ impl TopologyWorker {
         let is_long = self.shared.borrow().get_queued_row_count() > self.max_inline_row_count;
         if is_long && self.is_loaded.get() && Rc::strong_count(&self.users) == 1 {
             let (worker, user) = (self.clone(), self.users.clone());
-            let completion = self.run_in_background(&self.shared.borrow(), |_| {});
+            let completion = self.run_in_background(&self.shared.borrow(), Shared::apply_queues);
             self.runtime.spawn(async move {
                 completion.await;
                 drop(user);
@@ -228,12 +316,8 @@ impl TopologyWorker {
         }
     }
 
-    fn run_in_background(
-        &self,
-        shared: &Arc<Shared>,
-        access: fn(&mut JobTopology),
-    ) -> impl Future<Output = ()> + use<> {
+    fn run_in_background(&self, shared: &Arc<Shared>, access: fn(&Shared)) -> impl Future<Output = ()> + use<> {
         let shared = shared.clone();
-        self.runtime.run_blocking(move || shared.access_copy(access))
+        self.runtime.run_blocking(move || access(&shared))
     }
 }

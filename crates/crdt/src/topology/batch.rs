@@ -28,13 +28,16 @@ pub struct RecordUpdate {
     previous_placement: Option<Placement>,
     had_token: bool,
     had_files: bool,
+    /// As of the last evaluation.
+    is_independent: bool,
 }
 
 impl RecordUpdate {
     /// `record` is the committed record of `inode`, to which the caller then applies its changes.
     pub fn new(inode: Inode, record: DirectoryRecord) -> Self {
         let (had_token, had_files) = (!record.tokens.is_empty(), record.file_partitions != 0);
-        Self { inode, previous_placement: record.placements.last().cloned(), had_token, had_files, record }
+        let previous_placement = record.placements.last().cloned();
+        Self { inode, previous_placement, had_token, had_files, record, is_independent: false }
     }
 
     pub fn is_new(&self) -> bool {
@@ -56,6 +59,21 @@ impl RecordUpdate {
     pub fn get_unitable_location(&self) -> Option<&Location> {
         let [_, after] = self.get_live_placements();
         after.filter(|placement| PlacementKey::new(placement) != PlacementKey::NONE).map(|each| &each.location)
+    }
+
+    /// The change of state, if the record is independent.
+    pub fn find_state_change(&self) -> Option<StateChange> {
+        let get_state = |placement: Option<_>| placement.map_or(DirectoryState::Deleted, |_| DirectoryState::Live);
+        let [before, after] = self.get_live_placements().map(get_state);
+        (self.is_independent && before != after).then_some(StateChange { inode: self.inode, before, after })
+    }
+
+    /// The changes of the claim, if the record is independent.
+    pub fn list_claim_changes(&self) -> impl Iterator<Item = ClaimChange> + use<> {
+        let placements = if self.is_independent { self.get_live_placements() } else { [None; 2] };
+        let claims = placements.map(|placement| Some(create_claim(self.inode, placement?.clone(), false)));
+        let [before, after] = if claims[0] == claims[1] { [None, None] } else { claims };
+        before.map(ClaimChange::Remove).into_iter().chain(after.map(ClaimChange::Add))
     }
 
     fn has_token(&self) -> bool {
@@ -98,7 +116,7 @@ struct Transition {
     is_dependent: bool,
 }
 
-/// What a merge changes in the tree, sorted by inode.
+/// What the dependent records of a merge change in the tree, sorted by inode.
 #[derive(Debug, Default, PartialEq, Eq)]
 pub struct MergeEffects {
     pub claims: Vec<ClaimChange>,
@@ -114,8 +132,18 @@ pub struct MergeEffects {
     pub parents: Vec<(Inode, Inode)>,
 }
 
+impl MergeEffects {
+    /// Adds the effects of the independent ones among `updates`.
+    pub fn add_independent_effects(&mut self, updates: &[RecordUpdate]) {
+        self.claims.extend(updates.iter().flat_map(RecordUpdate::list_claim_changes));
+        self.claims.sort_by_key(|change| change.get_claim().inode);
+        self.states.extend(updates.iter().filter_map(RecordUpdate::find_state_change));
+        self.states.sort_by_key(|change| change.inode);
+    }
+}
+
 /// The caller [checks](Self::check_next_records) all records, [evaluates](Self::evaluate_dependent_records) the dependent
-/// ones, and [collects](Self::collect_effects) the effects. Between these calls, the topology can change in ways that
+/// ones, and [finishes](Self::finish). Between these calls, the topology can change in ways that
 /// close no cycle and leave alone what [`RecordUpdate`] and [`TopologyChanges`] list.
 pub struct MergeBatch {
     updates: Vec<RecordUpdate>,
@@ -230,33 +258,16 @@ impl MergeBatch {
                 self.transitions.iter_mut().for_each(|transition| transition.is_dependent = true);
             }
         }
+        for index in 0..self.updates.len() {
+            self.updates[index].is_independent = !self.is_dependent(index);
+        }
         self.relocations.retain(|each| !topology.list_pop_relocations(each.inode).contains(each));
         Some(&self.dependent_changes)
     }
 
-    pub fn collect_effects(mut self) -> (Vec<RecordUpdate>, MergeEffects) {
-        let (mut claims, mut states) = (Vec::with_capacity(2 * self.updates.len()), Vec::new());
-        for index in 0..self.updates.len() {
-            if self.is_dependent(index) {
-                continue;
-            }
-            let update @ &RecordUpdate { inode, .. } = &self.updates[index];
-            let [before, after] =
-                update.get_live_placements().map(|placement| Some(create_claim(inode, placement?.clone(), false)));
-            if before.is_some() != after.is_some() {
-                let [before, after] = [&before, &after]
-                    .map(|claim| if claim.is_some() { DirectoryState::Live } else { DirectoryState::Deleted });
-                states.push(StateChange { inode, before, after });
-            }
-            if before != after {
-                claims.extend(before.map(ClaimChange::Remove).into_iter().chain(after.map(ClaimChange::Add)));
-            }
-        }
-        let TopologyChanges { claims: dependent_claims, states: dependent_states, unions, .. } = self.dependent_changes;
-        claims.extend(dependent_claims);
-        claims.sort_by_key(|change| change.get_claim().inode);
-        states.extend(dependent_states);
-        states.sort_by_key(|change| change.inode);
+    /// The result has the effects of the dependent records. Each independent one [lists](RecordUpdate::list_claim_changes) its own.
+    pub fn finish(self) -> (Vec<RecordUpdate>, MergeEffects) {
+        let TopologyChanges { claims, states, unions, .. } = self.dependent_changes;
         let Self { updates, discarded_moves, relocations, popped, parents, .. } = self;
         (updates, MergeEffects { claims, states, unions, discarded_moves, relocations, popped, parents })
     }

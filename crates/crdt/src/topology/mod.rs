@@ -16,9 +16,8 @@ mod summary;
 mod update;
 
 use std::borrow::Borrow;
-use std::cell::RefCell;
 use std::collections::BTreeSet;
-use std::sync::Arc;
+use std::sync::{Arc, Mutex};
 
 use pandofs_runtime::{HashMap, codec};
 use serde::{Deserialize, Serialize};
@@ -92,7 +91,7 @@ pub struct Topology {
     /// The number of popped placements of each directory that has any.
     pop_counts: HashMap<Inode, usize>,
     pop_log: PopLog,
-    stable_resolution: RefCell<StableResolution>,
+    stable_resolution: Mutex<StableResolution>,
     /// By member.
     unions: HashMap<Inode, Arc<Union>>,
 }

@@ -1,9 +1,9 @@
 //! The nodes of the topology, by inode.
 
-use std::cell::Cell;
 use std::hash::BuildHasher;
 use std::num::NonZeroU64;
 use std::ops::RangeInclusive;
+use std::sync::atomic::{AtomicU16, Ordering};
 use std::{array, hint, iter};
 
 use hashbrown::HashTable;
@@ -43,7 +43,7 @@ pub(super) struct Node {
     children: ChildIndex,
     pub liveness: Liveness,
     /// Where a walk last found the parent in its table, which saves two cache misses. It can be stale or truncated.
-    parent_index_hint: Cell<u16>,
+    parent_index_hint: AtomicU16,
     /// Whether `parent` counts this node while it is visible. False for a changed node during an update.
     pub is_attached: bool,
     /// The [coarse](coarsen_time) time of the newest placement.
@@ -155,10 +155,13 @@ impl NodeMap {
         count_node_read();
         let parent = child.get_parent().filter(|&parent| parent != Inode::ROOT)?;
         let table = &self.tables[get_table_index(parent)];
-        let hinted = table.entries.get(usize::from(child.parent_index_hint.get())).filter(|entry| entry.0 == parent);
+        let hinted = table
+            .entries
+            .get(usize::from(child.parent_index_hint.load(Ordering::Relaxed)))
+            .filter(|entry| entry.0 == parent);
         let entry = hinted.or_else(|| {
             let index = table.find_index(parent)?;
-            child.parent_index_hint.set(index as u16);
+            child.parent_index_hint.store(index as u16, Ordering::Relaxed);
             Some(&table.entries[index])
         });
         Some((parent, entry.map(|entry| &entry.1)))

@@ -26,10 +26,6 @@ impl Topology {
     /// resolution pops at most those of them that a resolution of only these placements pops. The current resolution
     /// gives no such bound, because a late move can change it.
     pub fn prune_placements(&self, inode: Inode, record: &mut DirectoryRecord, horizon: u64) {
-        let resolution = &mut *self.stable_resolution.borrow_mut();
-        if resolution.horizon != horizon {
-            *resolution = StableResolution { horizon, ..StableResolution::default() };
-        }
         let get_stable_parent = |inode: &Inode| {
             let node = self.nodes.get(*inode).filter(|node| node.has_record())?;
             if node.placed_at < coarsen_time(horizon) && !self.is_popped(*inode) {
@@ -42,6 +38,10 @@ impl Topology {
         let effective = if iter::successors(Some(inode), get_stable_parent).nth(MAX_DIRECT_WALK).is_none() {
             record.placements.iter().map(|placement| placement.timestamp).rfind(|each| each.base.time < horizon)
         } else {
+            let resolution = &mut *self.stable_resolution.lock().expect("a panic ends the process");
+            if resolution.horizon != horizon {
+                *resolution = StableResolution { horizon, ..StableResolution::default() };
+            }
             self.resolve_stable_ancestors(inode, resolution);
             resolution.effective[&inode]
         };

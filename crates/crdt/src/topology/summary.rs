@@ -11,7 +11,7 @@ use crate::{Inode, Location, Name, Placement, Timestamp};
 /// The encoding of a [`DirectoryRecord`](crate::DirectoryRecord), with borrowed names.
 type StoredRecord<'a> = (SmallVec<[(Timestamp, StoredKind, Inode, &'a [u8]); 2]>, SmallVec<[Timestamp; 1]>, u32, u64);
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct RecordSummary {
     /// The time and the parent of each placement, oldest first.
     pub placements: SmallVec<[(u64, Inode); 4]>,

@@ -11,6 +11,7 @@
 //! precedes the end of the search, which has its row, or follows the merge, and acts on the merged tree. A local departure elsewhere
 //! removes only barriers that its call could see.
 
+use std::ops::ControlFlow;
 use std::{mem, slice};
 
 use pandofs_crdt::{
@@ -54,27 +55,37 @@ pub(super) async fn find_relocations(
     if changes.is_empty() && accesses.is_empty() && draft.is_empty() && draft.list_relocations().next().is_none() {
         return Ok(Findings::default());
     }
-    let (sites, max_inline_count) = (state.list_sites(), state.get_max_inline_regrouping_count());
+    let (sites, max_inline_count) = (Vec::from_iter(state.list_sites()), state.get_max_inline_regrouping_count());
     let mut search = Search { draft: mem::take(draft), changes, max_inline_count, ..Search::default() };
-    search = step.run_computation(move || search.add_cut(sites, accesses)).await?;
-    loop {
-        let continue_search = move |copy: &mut JobTopology| (search.visit_directories(copy), search);
-        let locks;
-        (locks, search) = state.topology_worker.run_computation(step, continue_search).await?;
-        if !search.is_started || !search.downward.pending.is_empty() {
+    let mut cut = Some((sites, accesses));
+    let (findings, writes) = loop {
+        let cut = cut.take();
+        let continue_search = move |copy: &mut JobTopology| {
+            cut.into_iter().for_each(|(sites, accesses)| search.add_cut(sites, accesses));
+            let locks = search.visit_directories(copy);
+            // The directories above a candidate can be any number.
+            let needs_thread =
+                !search.is_started || !search.candidates.is_empty() || !search.downward.pending.is_empty();
+            let needs_thread = needs_thread && search.max_inline_count < usize::MAX;
+            match needs_thread || !locks.is_empty() {
+                true => ControlFlow::Continue((search, locks, needs_thread)),
+                false => ControlFlow::Break(search.finish(copy)),
+            }
+        };
+        let (locks, needs_thread);
+        (search, locks, needs_thread) = match state.topology_worker.run_computation(step, continue_search).await? {
+            ControlFlow::Continue(output) => output,
+            ControlFlow::Break((finished_draft, findings, writes)) => {
+                *draft = finished_draft;
+                break (findings, writes);
+            }
+        };
+        if needs_thread {
             step.offload_computations()?;
             search.max_inline_count = usize::MAX;
-        } else if locks.get_count() == 0 {
-            break;
         }
         step.lock_set(locks).await?;
-    }
-    // The directories above a candidate can be any number.
-    if !search.candidates.is_empty() {
-        step.offload_computations()?;
-    }
-    let (findings, writes);
-    (*draft, findings, writes) = state.topology_worker.run_computation(step, |copy| search.finish(copy)).await?;
+    };
     count!("merges.compared_departures", findings.compared_count);
     step.write_all(writes);
     Ok(findings)
@@ -142,12 +153,12 @@ impl Walk {
 }
 
 impl Search {
-    fn add_cut(mut self, sites: impl Iterator<Item = SiteId>, accesses: Vec<(Inode, SearchAccess)>) -> Self {
+    fn add_cut(&mut self, sites: Vec<SiteId>, accesses: Vec<(Inode, SearchAccess)>) {
         let compute_time = |site| {
             let remote = self.changes.iter().filter(|change| change.timestamp.origin != site);
             remote.filter_map(|change| Some(change.context.as_ref()?.merged.get(site))).min().unwrap_or(u64::MAX)
         };
-        self.observed = sites.map(|site| (site, compute_time(site))).collect();
+        self.observed = sites.into_iter().map(|site| (site, compute_time(site))).collect();
         self.changes.sort_by_key(|change| change.directory);
         self.tree = MergedTree::new(&self.draft);
         for (directory, access) in accesses {
@@ -161,7 +172,6 @@ impl Search {
         }
         self.extra_visit_count = self.max_inline_count + self.changes.len();
         self.max_inline_count *= 1 + self.changes.len() / CHANGES_PER_VISIT_LIMIT;
-        self
     }
 
     /// Returns the locks that the job needs and has not been given before.

@@ -66,7 +66,8 @@ pub(super) struct DecodedCut {
 }
 
 impl DecodedCut {
-    pub fn new(items: &[RemoteOperations]) -> Result<Self, JobAborted> {
+    pub fn new<'a>(items: impl IntoIterator<Item = &'a RemoteOperations>) -> Result<Self, JobAborted> {
+        let items = Vec::from_iter(items);
         let (mut operations, mut headers) = (Vec::with_capacity(items.len()), HeaderDeltas::default());
         let mut contexts = OperationContexts::default();
         for item in items {

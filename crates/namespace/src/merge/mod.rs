@@ -106,9 +106,7 @@ impl JobWorker for MergeWorker {
         Box::pin(async move {
             self.policy_changes = PolicyChanges::extract_from(&mut items)?;
             match self.shard {
-                ShardId::TOPOLOGY => {
-                    self.cut = pool.run_computations([move || topology::Plan::new(&items)]).await.remove(0)?
-                }
+                ShardId::TOPOLOGY => self.cut = topology::Plan::create(&self.state, items, pool).await?,
                 _ => self.plans = files::plan_operations(items, pool).await?,
             }
             Ok(())
@@ -127,7 +125,7 @@ impl JobWorker for MergeWorker {
                 }
                 (ShardId::TOPOLOGY, REPORTING_STEP) => {
                     self.exposure = exposure::ExposureCheck::start(state, step, &mut self.draft).await?;
-                    self.draft = topology::write_records(state, step, mem::take(&mut self.draft)).await?;
+                    self.draft.write_records(step);
                     mem::take(&mut self.collection).prune_records(state, step).await?;
                     topology::schedule_next_step(step);
                 }

@@ -1,22 +1,26 @@
 //! The steps of a merge on the topology shard.
 //!
 //! The event loop only publishes locks. Computations on the [copy for jobs](crate::topology_worker) do the rest, on other threads unless the
-//! cut is small. The topology itself changes once, when the rows commit.
+//! cut is small. Only the search for dependent records is serial. Ranges of inodes are decoded, applied and routed side by side.
+//! The topology itself changes once, when the rows commit.
 
+use std::borrow::Cow;
 use std::collections::BTreeSet;
-use std::mem;
+use std::ops::{Bound, RangeBounds};
 use std::sync::Arc;
+use std::{iter, mem};
 
+use bytes::Bytes;
 use pandofs_crdt::{
     Change, ClaimChange, DirectoryChange, DirectoryRecord, DirectoryState, Inode, MergeEffects, Operation,
     PREFETCH_COUNT, PathChange, RecordUpdate, Relocation, Timestamp, Topology, UnionChange,
 };
 use pandofs_runtime::codec::encode;
 use pandofs_runtime::{HashMap, HashSet, probe};
-use pandofs_store::{JobAborted, JobStep, LockMode, LockSet, RemoteOperations, WriteBatch};
+use pandofs_store::{ComputePool, JobAborted, JobStep, LockMode, LockSet, RemoteOperations, WriteBatch};
 use pandofs_transport::ShardId;
 
-use super::evaluation::Evaluation;
+use super::evaluation::{Evaluation, acquire_exclusions, create_exclusions};
 use super::exposure::OperationContexts;
 use super::message::{DecodedCut, Message, Outbox, decode_messages};
 use super::move_log::append_moves;
@@ -25,8 +29,16 @@ use crate::application::{MAX_UNPRUNED_PLACEMENTS, NodeState};
 use crate::collection::directories::Collection;
 use crate::locks::get_directory_lock;
 use crate::rows::{Counts, HeaderDelta};
-use crate::topology_worker::JobTopology;
+use crate::stream::peek_inode;
 use crate::writes::{write_counts, write_directory, write_union};
+
+/// A topology node should have this many cores beside those of its event loop and its log.
+const MAX_PART_COUNT: usize = 6;
+/// A cut gets this many parts for each [`crate::NamespaceOptions::max_inline_regrouping_count`] operations.
+const PARTS_PER_VISIT_LIMIT: usize = 4;
+const SAMPLE_COUNT: usize = 512;
+
+type InodeRange = (Bound<Inode>, Bound<Inode>);
 
 fn list_changes(operations: &[Operation]) -> impl Iterator<Item = (&Operation, &DirectoryChange)> {
     operations.iter().filter_map(|operation| match &operation.change {
@@ -53,20 +65,47 @@ pub(super) fn schedule_next_step(step: &mut JobStep) {
 /// The part of step 0 that depends on no state.
 #[derive(Default)]
 pub(super) struct Plan {
-    /// Its operations are sorted by inode, and for each in causal order.
-    cut: DecodedCut,
+    /// For ascending ranges of inodes. The operations of each are sorted by inode, and for each in causal order.
+    parts: Vec<(InodeRange, DecodedCut)>,
     /// Sorted.
     inodes: Arc<[Inode]>,
     locks: LockSet,
 }
 
 impl Plan {
-    pub fn new(items: &[RemoteOperations]) -> Result<Self, JobAborted> {
-        let mut cut = DecodedCut::new(items)?;
-        cut.operations.sort_by_cached_key(|operation| operation.inode);
-        let mut inodes = Vec::from_iter(list_changes(&cut.operations).map(|(operation, _)| operation.inode));
+    pub async fn create(
+        state: &NodeState,
+        items: Vec<RemoteOperations>,
+        pool: &ComputePool,
+    ) -> Result<Self, JobAborted> {
+        let (ranges, items) = (divide_inodes(state, &items), Arc::new(items));
+        let is_divided = ranges.len() > 1;
+        let computations = ranges.into_iter().map(Some).chain(is_divided.then_some(None)).map(|range| {
+            let items = items.clone();
+            move || {
+                let mut plan = if range.is_none() || !is_divided { Self::from_inodes(&items) } else { Self::default() };
+                if let Some(range) = range {
+                    let mut part = DecodedCut::new(items.iter().filter(|item| range.contains(&get_inode(item))))?;
+                    part.operations.sort_by_cached_key(|operation| operation.inode);
+                    plan.parts.push((range, part));
+                }
+                Ok(plan)
+            }
+        });
+        let computations = Vec::from_iter(computations);
+        // The last worker thread frees them.
+        drop(items);
+        let mut plans =
+            pool.run_computations(computations).await.into_iter().collect::<Result<Vec<_>, JobAborted>>()?;
+        let parts = plans.iter_mut().flat_map(|plan| mem::take(&mut plan.parts)).collect();
+        Ok(Self { parts, ..plans.pop().expect("there is a range") })
+    }
+
+    fn from_inodes(items: &[RemoteOperations]) -> Self {
+        let mut inodes = Vec::from_iter(items.iter().map(get_inode));
+        inodes.sort_unstable();
         inodes.dedup();
-        Ok(Self { locks: create_directory_locks(&inodes), cut, inodes: inodes.into() })
+        Self { parts: Vec::new(), locks: create_directory_locks(&inodes), inodes: inodes.into() }
     }
 
     pub fn list_directories(&self) -> Arc<[Inode]> {
@@ -74,13 +113,33 @@ impl Plan {
     }
 }
 
+/// The decoding of an invalid item fails in any part.
+fn get_inode(item: &RemoteOperations) -> Inode {
+    peek_inode(item).unwrap_or_default()
+}
+
+/// Ranges that cover all inodes, and have about equally many `items`.
+fn divide_inodes(state: &NodeState, items: &[RemoteOperations]) -> Vec<InodeRange> {
+    let part_count =
+        (PARTS_PER_VISIT_LIMIT * items.len() / state.get_max_inline_regrouping_count()).clamp(1, MAX_PART_COUNT);
+    let sampled = items.iter().step_by(1 + items.len() / SAMPLE_COUNT).take_while(|_| part_count > 1);
+    let mut samples = Vec::from_iter(sampled.map(get_inode));
+    samples.sort_unstable();
+    let limits = (1..part_count).map(|index| samples[index * samples.len() / part_count]);
+    let starts = iter::once(Bound::Unbounded).chain(limits.clone().map(Bound::Included));
+    starts.zip(limits.map(Bound::Excluded).chain([Bound::Unbounded])).collect()
+}
+
 /// The directory records that a cut changes, all locked, and their effects.
 #[derive(Default)]
 pub(super) struct Draft {
     /// Sorted by inode.
     updates: Vec<RecordUpdate>,
+    /// Those of the dependent records.
     effects: MergeEffects,
     pub races: Races,
+    /// The encoded `updates`, for step 1.
+    rows: WriteBatch,
 }
 
 /// What step 1 needs of the operations to check them for [exposure](super::exposure).
@@ -93,6 +152,14 @@ pub(super) struct Races {
     pub reports: Vec<(PathChange, Inode)>,
     /// Step 1 finds them: see [`super::undone_moves`].
     pub restorations: Vec<Relocation>,
+}
+
+impl Races {
+    fn append(&mut self, other: Self) {
+        self.lost_moves.extend(other.lost_moves);
+        self.path_changes.extend(other.path_changes);
+        self.reports.extend(other.reports);
+    }
 }
 
 impl Draft {
@@ -147,6 +214,38 @@ impl Draft {
         self.find_index(inode).is_some_and(|index| self.updates[index].is_new())
     }
 
+    /// Sends the effects on the directories of `range`.
+    fn route_effects(&self, range: InodeRange, mut outbox: Outbox) -> Vec<(ShardId, Bytes)> {
+        let (updates, MergeEffects { claims, states, .. }) =
+            (select_range(&self.updates, range, |each| each.inode), &self.effects);
+        let claims = select_range(claims, range, |change| change.get_claim().inode).iter().cloned();
+        claims
+            .chain(updates.iter().flat_map(RecordUpdate::list_claim_changes))
+            .for_each(|each| outbox.add_claim_change(each));
+        let states = select_range(states, range, |change| change.inode).iter().copied();
+        for change in states.chain(updates.iter().filter_map(RecordUpdate::find_state_change)) {
+            outbox.add_header_delta(change.inode, HeaderDelta::from_state(change.after));
+        }
+        outbox.encode_messages()
+    }
+
+    fn encode_records(&self, range: InodeRange, topology: &Topology, horizon: u64) -> WriteBatch {
+        let mut writes = WriteBatch::default();
+        for RecordUpdate { inode, record, .. } in select_range(&self.updates, range, |update| update.inode) {
+            let mut record = Cow::Borrowed(record);
+            if record.placements.len() > MAX_UNPRUNED_PLACEMENTS {
+                topology.prune_placements(*inode, record.to_mut(), horizon);
+            }
+            write_directory(*inode, &record, &mut |write| writes.push(write));
+        }
+        writes
+    }
+
+    /// Step 1, during which the other shards assign names. Step 2 writes a record again if a report changes it.
+    pub fn write_records(&mut self, step: &mut JobStep) {
+        step.write_all(mem::take(&mut self.rows));
+    }
+
     fn find_index(&self, inode: Inode) -> Option<usize> {
         self.updates.binary_search_by_key(&inode, |update| update.inode).ok()
     }
@@ -155,6 +254,12 @@ impl Draft {
         let index = self.find_index(inode).expect("the record is loaded");
         &mut self.updates[index].record
     }
+}
+
+/// `elements` are sorted by inode.
+fn select_range<T>(elements: &[T], (start, end): InodeRange, get_inode: fn(&T) -> Inode) -> &[T] {
+    let start = elements.partition_point(|each| !(start, Bound::Unbounded).contains(&get_inode(each)));
+    &elements[start..elements.partition_point(|each| (Bound::Unbounded, end).contains(&get_inode(each)))]
 }
 
 fn create_directory_locks(inodes: &[Inode]) -> LockSet {
@@ -175,24 +280,38 @@ fn read_records(topology: &Topology, inodes: &[Inode]) -> Vec<RecordUpdate> {
 
 /// Sends the effects that the cut has unless a report changes them, which needs a race with the removal of a directory.
 pub(super) async fn apply_operations(state: &NodeState, step: &mut JobStep, plan: Plan) -> Result<Draft, JobAborted> {
-    let Plan { cut: DecodedCut { operations, headers, contexts }, inodes, locks } = plan;
-    let mut outbox = Outbox::with_headers(state, ShardId::TOPOLOGY, headers);
-    step.lock_set(locks).await?;
-    let apply = move |copy: &mut JobTopology| {
-        let mut races = Races { reports: list_reports(&operations, &contexts), ..Races::default() };
-        let updates =
-            apply_changes(read_records(&copy.topology, &inodes), &operations, &contexts, &mut races, &mut outbox);
-        (Evaluation::new(updates), races, outbox)
-    };
-    let (evaluation, races, mut outbox) = state.topology_worker.run_computation(step, apply).await?;
-    let batch = evaluation.run(state, step).await?;
-    let route = move || {
-        let (updates, effects) = batch.collect_effects();
-        replace_changes(&MergeEffects::default(), &effects, &mut outbox);
-        (Draft { updates, effects, races }, outbox.encode_messages())
-    };
-    let (draft, messages) = step.run_computation(route).await?;
-    step.send_all(messages);
+    step.lock_set(plan.locks).await?;
+    let changed_at = step.generate_timestamp();
+    let readers = plan.parts.into_iter().map(|(range, DecodedCut { operations, headers, contexts })| {
+        let mut outbox = Outbox::with_headers(state, ShardId::TOPOLOGY, headers);
+        move |topology: &Topology| {
+            let mut races = Races { reports: list_reports(&operations, &contexts), ..Races::default() };
+            let mut inodes = Vec::from_iter(list_changes(&operations).map(|(operation, _)| operation.inode));
+            inodes.dedup();
+            let mut updates =
+                apply_changes(read_records(topology, &inodes), &operations, &contexts, &mut races, &mut outbox);
+            updates.iter_mut().for_each(|update| update.record.changed_at = changed_at);
+            (create_exclusions(&updates), (updates, (races, (range, outbox))))
+        }
+    });
+    let outputs = state.topology_worker.run_readers(step, Vec::from_iter(readers)).await?;
+    let (exclusions, (parts, (races, outboxes))): (_, (Vec<Vec<_>>, (Vec<_>, Vec<_>))) = outputs.into_iter().unzip();
+    acquire_exclusions(state, step, exclusions).await?;
+    let (updates, effects) = Evaluation::new(parts).run(state, step).await?.finish();
+
+    let draft = Arc::new(Draft { updates, effects, ..Draft::default() });
+    let horizon = state.get_stable_timestamps(ShardId::TOPOLOGY).horizon;
+    let readers = outboxes.into_iter().map(|(range, outbox)| {
+        let draft = draft.clone();
+        move |topology: &Topology| (draft.route_effects(range, outbox), draft.encode_records(range, topology, horizon))
+    });
+    let outputs = state.topology_worker.run_readers(step, Vec::from_iter(readers)).await?;
+    let mut draft = Arc::into_inner(draft).expect("the computations have ended");
+    for ((messages, rows), races) in outputs.into_iter().zip(races) {
+        step.send_all(messages);
+        draft.rows.append(rows);
+        draft.races.append(races);
+    }
     schedule_next_step(step);
     Ok(draft)
 }
@@ -266,30 +385,6 @@ fn list_difference<'a, T: PartialEq>(
     })
 }
 
-/// Step 1, during which the other shards assign names. Step 2 writes a record again if a report changes it.
-pub(super) async fn write_records(
-    state: &NodeState,
-    step: &mut JobStep,
-    mut draft: Draft,
-) -> Result<Draft, JobAborted> {
-    let timestamp = step.generate_timestamp();
-    let horizon = state.get_stable_timestamps(ShardId::TOPOLOGY).horizon;
-    let encode_records = move |copy: &mut JobTopology| {
-        let mut writes = WriteBatch::default();
-        for RecordUpdate { inode, record, .. } in &mut draft.updates {
-            record.changed_at = timestamp;
-            if record.placements.len() > MAX_UNPRUNED_PLACEMENTS {
-                copy.topology.prune_placements(*inode, record, horizon);
-            }
-            write_directory(*inode, record, &mut |write| writes.push(write));
-        }
-        (draft, writes)
-    };
-    let (draft, writes) = state.topology_worker.run_computation(step, encode_records).await?;
-    step.write_all(writes);
-    Ok(draft)
-}
-
 /// Records which partitions of the directories without a token have files, and corrects the effects that were sent.
 async fn apply_reports(state: &NodeState, step: &mut JobStep, draft: &mut Draft) -> Result<(), JobAborted> {
     let messages: Vec<_> = decode_messages(mem::take(&mut step.messages)).collect();
@@ -301,7 +396,7 @@ async fn apply_reports(state: &NodeState, step: &mut JobStep, draft: &mut Draft)
         let absent = Vec::from_iter(rewritten.iter().copied());
         step.lock_set(create_directory_locks(&absent)).await?;
         draft.updates.extend(
-            state.topology_worker.run_computation(step, move |copy| read_records(&copy.topology, &absent)).await?,
+            state.topology_worker.run_computation(step, move |copy| read_records(copy.topology, &absent)).await?,
         );
         draft.updates.sort_by_key(|update| update.inode);
     }
@@ -331,11 +426,20 @@ async fn apply_reports(state: &NodeState, step: &mut JobStep, draft: &mut Draft)
 
 async fn correct_effects(state: &NodeState, step: &mut JobStep, draft: &mut Draft) -> Result<(), JobAborted> {
     probe!("namespace.topology_effects_corrected");
-    let (Draft { updates, effects: sent, .. }, mut outbox) = (mem::take(draft), Outbox::new(state, ShardId::TOPOLOGY));
-    let batch = step.run_computation(|| Evaluation::new(updates)).await?.run(state, step).await?;
+    let (Draft { updates, effects: mut sent, .. }, mut outbox) =
+        (mem::take(draft), Outbox::new(state, ShardId::TOPOLOGY));
+    let list_sent = move || {
+        sent.add_independent_effects(&updates);
+        (create_exclusions(&updates), updates, sent)
+    };
+    let (exclusions, updates, sent) = step.run_computation(list_sent).await?;
+    acquire_exclusions(state, step, vec![exclusions]).await?;
+    let (updates, effects) = Evaluation::new(vec![updates]).run(state, step).await?.finish();
     let route = move || {
-        let (updates, effects) = batch.collect_effects();
-        replace_changes(&sent, &effects, &mut outbox);
+        let mut actual =
+            MergeEffects { claims: effects.claims.clone(), states: effects.states.clone(), ..MergeEffects::default() };
+        actual.add_independent_effects(&updates);
+        replace_changes(&sent, &actual, &mut outbox);
         (updates, effects, outbox.encode_messages())
     };
     let messages;
@@ -371,6 +475,7 @@ pub(super) async fn finish_draft(
     }
     step.send_all(outbox.encode_messages());
     let new_record_count = draft.updates.iter().filter(|update| update.is_new()).count();
+    draft.effects.states.extend(draft.updates.iter().filter_map(RecordUpdate::find_state_change));
     write_counts(Counts::from_state_changes(new_record_count, &draft.effects.states), &mut |write| step.write(write));
     step.drop_in_background(draft);
     Ok(splits)

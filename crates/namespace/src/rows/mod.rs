@@ -31,7 +31,7 @@
 //! | `RemovedDirectory` | `17` deleted directory | the attributes that its descriptors at this site have changed | its home |
 //! | `AccessRace` | `18` inode whose concurrent ownerships differ | [`AccessRace`] | the inode's home |
 //! | `UnpublishedRestriction` | `1D` inode that a merge has restricted | empty: no operation of this site has its restrictions yet | the inode's home |
-//! | `PathChange` | `1E` timestamp, directory, and for a departure its former parent | what the last search has found (see `path_changes`) | topology |
+//! | `PathChange` | `1E` timestamp, directory, and for a departure its former parent | [`CheckState`] (see `path_changes`) | topology |
 //! | `SearchAccess` | `25` directory | [`SearchAccess`](pandofs_crdt::SearchAccess), unless it has changed since a merge has read it | topology |
 //! | `Link` | `19` inode link id | the placements of a link other than the first, if the file has many | the inode's home |
 //! | `LinkIndex` | `1A` inode timestamp of a placement in a `Link` row | its link id | the inode's home |
@@ -59,6 +59,7 @@
 mod header;
 mod key;
 
+pub use crate::path_changes::CheckState;
 use bytes::Bytes;
 pub use header::Header;
 pub(crate) use header::HeaderDelta;

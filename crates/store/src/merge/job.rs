@@ -133,7 +133,7 @@ impl JobStep {
         self.leader.update_job(self.id, append_locks).map_err(|_| JobAborted)?;
         let entered_locks = self.leader.transactions.borrow().locks.list_entered_locks(&set);
         entered_locks.into_iter().try_for_each(|(lock, mode)| self.request_lock(lock, mode))?;
-        if set.get_count() > 0 {
+        if !set.is_empty() {
             self.leader.transactions.borrow_mut().locks.publish_set(self.id, set);
         }
         Ok(())
@@ -240,11 +240,6 @@ impl JobStep {
     /// What the exclusive holder of `lock` has passed to [`crate::PendingValues::set_value`].
     pub fn get_pending_value(&self, lock: LockId) -> Option<NonZeroU64> {
         self.leader.transactions.borrow().locks.get_pending_value(lock)
-    }
-
-    /// Like [`crate::PendingValues::set_value`].
-    pub fn set_pending_value(&mut self, lock: LockId, value: Option<NonZeroU64>) {
-        self.leader.transactions.borrow_mut().locks.set_pending_value(lock, self.id, value);
     }
 
     /// The locks for which other transactions have a pending value. It is `None` if it is unknown.

@@ -198,7 +198,10 @@ impl LockTable {
     }
 
     pub fn get_pending_value(&self, id: LockId) -> Option<NonZeroU64> {
-        self.locks.get(&id)?.pending_value
+        self.locks
+            .get(&id)
+            .and_then(|lock| lock.pending_value)
+            .or_else(|| self.published.as_ref()?.sets.iter().rev().find_map(|set| set.get_pending_value(id)))
     }
 
     pub fn set_pending_value(&mut self, id: LockId, owner: TransactionId, value: Option<NonZeroU64>) {

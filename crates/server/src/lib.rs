@@ -8,6 +8,7 @@ mod accepted_loss;
 mod balancer;
 #[cfg(feature = "production")]
 mod chunk_directories;
+#[cfg(feature = "production")]
 mod data_directory;
 mod disk_health;
 mod founding;

@@ -222,6 +222,15 @@ impl TopologyWorker {
         self.apply_long_queue();
     }
 
+    /// Each call of the result returns the time since the previous one, for the counters of a job's phases.
+    pub fn start_timer(&self) -> impl FnMut() -> Duration {
+        let mut start = self.runtime.get_monotonic_time();
+        move || {
+            let previous = mem::replace(&mut start, self.runtime.get_monotonic_time());
+            start - previous
+        }
+    }
+
     pub fn record_commits(&self) -> CommitLog {
         let log = Rc::default();
         self.commit_logs.borrow_mut().push(Rc::downgrade(&log));

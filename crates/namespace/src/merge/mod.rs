@@ -34,7 +34,7 @@ mod unions;
 use std::mem;
 use std::rc::Rc;
 
-use pandofs_runtime::LocalBoxFuture;
+use pandofs_runtime::{LocalBoxFuture, count};
 use pandofs_store::{ComputePool, JobAborted, JobStep, JobWorker, RemoteOperations, WriteBatch};
 use pandofs_transport::ShardId;
 
@@ -121,12 +121,17 @@ impl JobWorker for MergeWorker {
                 (ShardId::TOPOLOGY, ROUTING_STEP) => {
                     self.collection = Collection::new(self.cut.list_directories());
                     self.draft = topology::apply_operations(state, step, mem::take(&mut self.cut)).await?;
+                    let mut take_time = state.topology_worker.start_timer();
                     topology::purge_directories(state, step, &mut self.collection).await?;
+                    count!("merges.topology_phases.purge_us", time: take_time());
                 }
                 (ShardId::TOPOLOGY, REPORTING_STEP) => {
+                    let mut take_time = state.topology_worker.start_timer();
                     self.exposure = exposure::ExposureCheck::start(state, step, &mut self.draft).await?;
+                    count!("merges.topology_phases.search_us", time: take_time());
                     self.draft.write_records(step);
                     mem::take(&mut self.collection).prune_records(state, step).await?;
+                    count!("merges.topology_phases.prune_us", time: take_time());
                     topology::schedule_next_step(step);
                 }
                 (_, SPLITTING_STEP) => self.run_splitting_step(step).await?,

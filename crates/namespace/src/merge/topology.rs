@@ -16,7 +16,7 @@ use pandofs_crdt::{
     PREFETCH_COUNT, PathChange, RecordUpdate, Relocation, Timestamp, Topology, UnionChange,
 };
 use pandofs_runtime::codec::encode;
-use pandofs_runtime::{HashMap, HashSet, probe};
+use pandofs_runtime::{HashMap, HashSet, count, probe};
 use pandofs_store::{ComputePool, JobAborted, JobStep, LockMode, LockSet, RemoteOperations, WriteBatch};
 use pandofs_transport::ShardId;
 
@@ -281,6 +281,7 @@ fn read_records(topology: &Topology, inodes: &[Inode]) -> Vec<RecordUpdate> {
 /// Sends the effects that the cut has unless a report changes them, which needs a race with the removal of a directory.
 pub(super) async fn apply_operations(state: &NodeState, step: &mut JobStep, plan: Plan) -> Result<Draft, JobAborted> {
     step.lock_set(plan.locks).await?;
+    let mut take_time = state.topology_worker.start_timer();
     let changed_at = step.generate_timestamp();
     let readers = plan.parts.into_iter().map(|(range, DecodedCut { operations, headers, contexts })| {
         let mut outbox = Outbox::with_headers(state, ShardId::TOPOLOGY, headers);
@@ -296,8 +297,11 @@ pub(super) async fn apply_operations(state: &NodeState, step: &mut JobStep, plan
     });
     let outputs = state.topology_worker.run_readers(step, Vec::from_iter(readers)).await?;
     let (exclusions, (parts, (races, outboxes))): (_, (Vec<Vec<_>>, (Vec<_>, Vec<_>))) = outputs.into_iter().unzip();
+    count!("merges.topology_phases.apply_us", time: take_time());
     acquire_exclusions(state, step, exclusions).await?;
+    count!("merges.topology_phases.exclude_us", time: take_time());
     let (updates, effects) = Evaluation::new(parts).run(state, step).await?.finish();
+    count!("merges.topology_phases.evaluate_us", time: take_time());
 
     let draft = Arc::new(Draft { updates, effects, ..Draft::default() });
     let horizon = state.get_stable_timestamps(ShardId::TOPOLOGY).horizon;
@@ -312,6 +316,7 @@ pub(super) async fn apply_operations(state: &NodeState, step: &mut JobStep, plan
         draft.rows.append(rows);
         draft.races.append(races);
     }
+    count!("merges.topology_phases.route_us", time: take_time());
     schedule_next_step(step);
     Ok(draft)
 }

@@ -27,7 +27,7 @@ use crate::harness::{
 };
 
 const EXPECTED_FILE_NAME: &str = "expected.txt";
-const MAX_ARCHIVE_BYTES: u64 = 1_500_000;
+const MAX_ARCHIVE_BYTES: u64 = 2_500_000;
 const LOG_SEGMENT_BYTES: u64 = 8 << 20;
 /// Above the threshold at which a directory is split.
 const SPLIT_ENTRY_COUNT: usize = 4050;
@@ -240,11 +240,14 @@ fn write_archive(archive: &Path) {
         cluster.sync_sites();
     }
     wait_until("every node has a checkpoint and has trimmed its log", || has_checkpoints(&directory));
-    // This merge exceeds the write buffer, so a checkpoint stores its runs.
-    merge_backlog(&cluster, "mkdir -m 777 merged; cd merged", 1..=600);
     let has_stored_run =
         || read_node_files(&directory, "munich", "metadata/manifest").any(|bytes| has_installation(&bytes));
-    wait_until("a table of munich has an installed run", has_stored_run);
+    // Each merge exceeds the write buffer, so a checkpoint stores its runs. A compaction can follow, which rewrites them.
+    wait_until("a table of munich keeps an installed run", || {
+        merge_backlog(&cluster, "mkdir -p -m 777 merged; cd merged", 1..=600);
+        thread::sleep(Duration::from_secs(5));
+        has_stored_run()
+    });
     // A restart drops the history in the engine's manifest.
     cluster.run_command("dev down DIR");
     run_script(&directory, "sed -i 's/^write_buffer_mib = .*/write_buffer_mib = 64/' cluster.toml");

@@ -25,6 +25,7 @@ describe the code as it was when they were written. [The manual](../README.md#do
 - [Restarts that may have an old disk](restart-verification.md)
 - [A crash beside a dead node](replica-exclusion.md)
 - [A restart during a partition](restart-during-partition.md)
+- [Moving leaderships off a slow node](slow-nodes.md)
 - [Storage engine](storage-engine.md)
 - [Damaged tables](damaged-tables.md)
 - [Torn sectors, failed syncs and bad sectors](disk-faults.md)

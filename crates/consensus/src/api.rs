@@ -8,7 +8,7 @@ use bytes::Bytes;
 use pandofs_transport::{RouteError, ShardId};
 use serde::{Deserialize, Serialize};
 
-use crate::ReplicaLoad;
+use crate::{Lateness, ReplicaLoad};
 
 /// The largest command that fits in one network message together with a full append.
 pub const MAX_COMMAND_BYTES: usize = 48 << 20;
@@ -117,6 +117,7 @@ pub struct ConsensusStatus {
     pub silent_peers: BTreeSet<u16>,
     /// The longest time for which the disk has recently delayed new entries.
     pub write_delay: Duration,
+    pub lateness: Lateness,
     /// Whether the disk has less than its reserve, or has refused a write for lack of space.
     pub is_disk_full: bool,
     /// The disk error that has stopped this node from taking part in any group.
@@ -135,6 +136,7 @@ impl ConsensusStatus {
         self.sessions.extend(next.sessions);
         self.silent_peers.extend(next.silent_peers);
         self.write_delay = self.write_delay.max(next.write_delay);
+        self.lateness.append_loop(next.lateness);
         self.is_disk_full |= next.is_disk_full;
         self.failure = self.failure.take().or(next.failure);
     }

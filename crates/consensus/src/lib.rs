@@ -33,6 +33,7 @@ mod consensus;
 mod group;
 mod groups;
 mod idle;
+mod lateness;
 mod load;
 mod message;
 mod node;
@@ -45,4 +46,5 @@ pub use api::{
     ConsensusError, ConsensusOptions, ConsensusStatus, GroupStatus, MAX_COMMAND_BYTES, NotLeader, StateMachine,
 };
 pub use consensus::Consensus;
+pub use lateness::{Lateness, Speed, classify_speeds};
 pub use load::ReplicaLoad;

@@ -13,6 +13,8 @@ use raft::eraftpb::{self, MessageType};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
+use crate::lateness::PacketTiming;
+
 const WIRE_VERSION: u8 = 1;
 /// Terms, indexes and log positions from the network are below this value, so arithmetic on them cannot overflow.
 pub const NUMBER_LIMIT: u64 = 1 << 62;
@@ -72,6 +74,7 @@ pub struct Packet {
     pub map_version: u64,
     /// Whether the sender may skip ticks before its next packet.
     pub is_quiet: bool,
+    pub timing: PacketTiming,
     pub messages: Vec<Message>,
 }
 

@@ -18,6 +18,7 @@
 use std::collections::VecDeque;
 use std::mem;
 
+use crate::lateness::PacketTiming;
 use crate::message::{Body, Message, Packet};
 
 /// A packet exceeds this many bytes of entries only if it holds a single message.
@@ -225,6 +226,7 @@ impl Peers {
         position: u64,
         map_version: u64,
         include_idle: bool,
+        create_timing: impl Fn(u16) -> PacketTiming,
         mut send: impl FnMut(u16, &Packet),
     ) {
         for peer in &mut self.peers {
@@ -237,6 +239,7 @@ impl Peers {
                 position,
                 map_version,
                 is_quiet: self.unchanged_ticks + 1 >= QUIET_TICKS,
+                timing: create_timing(peer.node_index),
                 messages: Vec::new(),
             };
             let mut entry_bytes = 0;

@@ -40,10 +40,12 @@ pub(crate) enum Effect {
     Lag,
     ReadOnly,
     NoSpace,
+    SlowNode,
 }
 
 impl Effect {
-    pub const ALL: [Self; 5] = [Self::NoSpace, Self::Redundancy, Self::Links, Self::Lag, Self::ReadOnly];
+    pub const ALL: [Self; 6] =
+        [Self::NoSpace, Self::Redundancy, Self::Links, Self::Lag, Self::ReadOnly, Self::SlowNode];
 
     pub fn get_description(self) -> &'static str {
         match self {
@@ -52,6 +54,7 @@ impl Effect {
             Self::Lag => "replication lags",
             Self::ReadOnly => "writes are refused",
             Self::NoSpace => "full disks refuse writes",
+            Self::SlowNode => "a node is slow",
         }
     }
 }
@@ -232,6 +235,12 @@ fn list_site_problems(site: &SiteReport, now: f64) -> Vec<Problem> {
     }
     problems.extend(describe_failing_disks(site));
     problems.extend(describe_broken_node_links(site));
+    let slow_names = format_names(site.nodes.iter().filter(|node| node.is_slow).map(|node| &node.name));
+    if !slow_names.is_empty() {
+        let action = "Check the machine's processors, memory and network. Other nodes take its leaderships meanwhile.";
+        let description = format!("slow, by late packets or stolen processor time: {slow_names}");
+        problems.push(Problem { effect: Effect::SlowNode, ..create_problem(Degraded, description, action) });
+    }
     if let Some(description) = site.job_failure.clone() {
         let action = "Check the logs, disks and network of the site's nodes. The job is repeated until it succeeds.";
         problems.push(Problem { effect: Effect::Lag, ..create_problem(Degraded, description, action) });

@@ -82,6 +82,7 @@ fn create_node(name: String) -> NodeReport {
         state,
         membership,
         unreachable_nodes: Vec::new(),
+        is_slow: false,
         has_outdated_cluster_file: false,
         rack: None,
         replica_count: 13,

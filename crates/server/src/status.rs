@@ -10,7 +10,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures_util::future::{join, try_join_all};
 use pandofs_chunks::{ChunkClient, ChunkStatus, LinkStatus};
-use pandofs_consensus::{Consensus, ConsensusStatus};
+use pandofs_consensus::{Consensus, ConsensusStatus, Speed, classify_speeds};
 use pandofs_namespace::CallLatencies;
 use pandofs_runtime::codec::{decode, encode};
 use pandofs_runtime::disk::{Disk, DiskUsage};
@@ -52,6 +52,11 @@ pub struct NodeStatus {
 /// A node answers once all its event loops serve requests. `router` must have a node or administrator certificate.
 pub async fn get_node_status(router: &ShardRouter, node: NodeId, timeout: Duration) -> Result<NodeStatus, CallError> {
     request_status(router, node.into(), timeout).await
+}
+
+/// `statuses` are those of one site, by node index.
+pub fn classify_nodes(statuses: &[Option<NodeStatus>]) -> Vec<Speed> {
+    classify_speeds(&Vec::from_iter(statuses.iter().map(|status| Some(&status.as_ref()?.consensus.lateness))))
 }
 
 async fn request_status<T: DeserializeOwned>(

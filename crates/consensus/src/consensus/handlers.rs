@@ -43,7 +43,9 @@ impl Consensus {
         if packet.map_version > self.node.borrow().map.version {
             self.router.membership.request_map(self.get_peer_address(node_index));
         }
-        self.node.borrow_mut().handle_packet(node_index, packet);
+        let (node, now) = (&mut *self.node.borrow_mut(), self.router.runtime.get_monotonic_time());
+        node.lateness_meter.record_packet((node_index, packet.sender_session), packet.timing, payload.len(), now);
+        node.handle_packet(node_index, packet);
         Some(Bytes::new())
     }
 

@@ -67,6 +67,8 @@ impl Consensus {
             node.handle_tick();
             let led_shards = node.groups.iter().filter(|group| group.is_leading()).map(|group| group.shard).collect();
             node.load_meter.handle_tick(now, self.router.runtime.get_busy_time(), led_shards);
+            let runtime = &self.router.runtime;
+            node.lateness_meter.handle_tick(now, runtime.get_thread_time(), || runtime.read_processor_times());
         }
         let is_busy = self.is_busy();
         if node.groups.iter().any(|group| group.has_due_proposals(is_busy))
@@ -99,10 +101,17 @@ impl Consensus {
         }
         self.start_greetings(node);
         let mut has_sent_packet = false;
-        node.peers.send_packets(node.wal.durable_position, node.map.version, is_map_new, |index, packet| {
-            has_sent_packet = true;
-            self.router.network.send_message(self.get_peer_address(index), Service::Raft, encode_versioned(packet));
-        });
+        let create_timing = |index| node.lateness_meter.create_timing(index, now);
+        node.peers.send_packets(
+            node.wal.durable_position,
+            node.map.version,
+            is_map_new,
+            create_timing,
+            |index, packet| {
+                has_sent_packet = true;
+                self.router.network.send_message(self.get_peer_address(index), Service::Raft, encode_versioned(packet));
+            },
+        );
         self.start_fetches(node);
         for transfer in transfers {
             self.router.runtime.spawn(self.clone().run_transfer(transfer));

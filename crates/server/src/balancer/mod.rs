@@ -13,7 +13,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use futures_util::future::join_all;
-use pandofs_consensus::Consensus;
+use pandofs_consensus::{Consensus, Speed};
 use pandofs_transport::{
     MapChange, NodeId, NodeState, Role, RouteError, Service, ShardId, ShardRequest, ShardRouter, SiteId, SiteMap,
     register_shard_service,
@@ -21,13 +21,15 @@ use pandofs_transport::{
 
 use self::changes::apply_change;
 use self::planner::{Observation, plan_map};
-use crate::get_node_status;
+use crate::{classify_nodes, get_node_status};
 
 const MOVE_INTERVAL: Duration = Duration::from_millis(200);
 const STATUS_TIMEOUT: Duration = Duration::from_secs(1);
 const COMMIT_TIMEOUT: Duration = Duration::from_secs(2);
 /// How long a node counts as recently full.
 const FULL_DISK_BACKOFF: Duration = Duration::from_secs(3600);
+/// How long a node counts as slow after the last such measurement. It bounds the rate of moves if leading is what slows the node.
+const SLOW_NODE_BACKOFF: Duration = Duration::from_secs(120);
 
 #[derive(Clone, Debug)]
 pub struct BalancerOptions {
@@ -41,6 +43,17 @@ impl Default for BalancerOptions {
     fn default() -> Self {
         Self { dead_node_timeout: Duration::from_secs(300), max_move_count: 2 }
     }
+}
+
+/// What the balancer remembers of a node.
+#[derive(Clone, Default)]
+struct NodeHistory {
+    /// Only the time during which this node led and ran counts.
+    silence: Duration,
+    /// The last time at which the disk was full.
+    full_time: Option<Duration>,
+    /// The lowest recent speed, and until when it counts.
+    speed: (Speed, Duration),
 }
 
 struct Balancer {
@@ -99,26 +112,19 @@ impl Balancer {
     }
 
     async fn run_rounds(self: Rc<Self>) {
-        // By node index. Only the time during which this node led and ran counts.
-        let mut silences = Vec::new();
-        // By node index, the last time at which the disk was full.
-        let mut full_times = Vec::new();
+        // By node index.
+        let mut histories = Vec::new();
         loop {
             let map = self.router.membership.get_map(self.site);
             let interval = if map.is_settled() { map.get_poll_interval() } else { MOVE_INTERVAL };
             self.router.runtime.sleep(interval).await;
-            if self.run_round(&mut silences, &mut full_times, interval).await.is_err() {
-                silences.clear();
+            if self.run_round(&mut histories, interval).await.is_err() {
+                histories.iter_mut().for_each(|history| history.silence = Duration::ZERO);
             }
         }
     }
 
-    async fn run_round(
-        &self,
-        silences: &mut Vec<Duration>,
-        full_times: &mut Vec<Option<Duration>>,
-        interval: Duration,
-    ) -> Result<(), RouteError> {
+    async fn run_round(&self, histories: &mut Vec<NodeHistory>, interval: Duration) -> Result<(), RouteError> {
         let map = self.read_map().await?;
         let start = self.router.runtime.get_monotonic_time();
         let statuses = join_all((0..).zip(&map.nodes).map(async |(index, record)| {
@@ -127,9 +133,17 @@ impl Balancer {
         }))
         .await;
         let elapsed = interval + STATUS_TIMEOUT.min(self.router.runtime.get_monotonic_time() - start);
-        silences.resize(map.nodes.len(), Duration::ZERO);
-        full_times.resize(map.nodes.len(), None);
-        let observations = statuses.into_iter().zip(silences).zip(full_times).map(|((status, silence), full_time)| {
+        histories.resize(map.nodes.len(), NodeHistory::default());
+        let speeds = classify_nodes(&statuses);
+        for (index, &speed) in speeds.iter().enumerate().filter(|&(index, &speed)| speed > histories[index].speed.0) {
+            let lateness = statuses[index].as_ref().map(|status| &status.consensus.lateness);
+            tracing::warn!(?speed, ?lateness, "node {} is slower than the others", map.nodes[index].name);
+        }
+        let observations = statuses.into_iter().zip(speeds).zip(histories).map(|((status, new_speed), history)| {
+            let NodeHistory { silence, full_time, speed } = history;
+            if new_speed >= speed.0 || start >= speed.1 {
+                *speed = (new_speed, start + SLOW_NODE_BACKOFF);
+            }
             if status.as_ref().is_some_and(|status| status.consensus.is_disk_full) {
                 *full_time = Some(start);
             }
@@ -140,6 +154,7 @@ impl Balancer {
                 status: status.map(|status| status.consensus),
                 has_timed_out: *silence >= self.options.dead_node_timeout,
                 was_recently_full: full_time.is_some_and(|time| start < time + FULL_DISK_BACKOFF),
+                speed: speed.0,
             }
         });
         let planned = plan_map(&self.router.layout, &map, &Vec::from_iter(observations), self.options.max_move_count);

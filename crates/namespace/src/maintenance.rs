@@ -13,7 +13,6 @@ use crate::application::NodeState;
 use crate::collection::directories::{self, Collection};
 use crate::rows::decode_stored;
 use crate::split::{self, SplitMessage};
-use crate::union::scan::scan_unions;
 
 /// What step 0 asks of another shard.
 #[derive(Serialize, Deserialize)]
@@ -26,7 +25,7 @@ pub(crate) fn needs_maintenance(state: &NodeState, shard: ShardId) -> bool {
     if shard == ShardId::TOPOLOGY {
         return directories::has_due_work(state);
     }
-    state.get_split_candidate(shard).is_some() || !state.list_union_scans(shard, 1).is_empty()
+    state.get_split_candidate(shard).is_some()
 }
 
 pub(crate) struct MaintenanceWorker {
@@ -44,8 +43,7 @@ impl MaintenanceWorker {
             }
             return collection.prune_records(state, step).await;
         }
-        // A split changes the rows that a scan reads and writes, so one job does not do both.
-        let Some(directory) = state.get_split_candidate(shard) else { return scan_unions(state, shard, step).await };
+        let Some(directory) = state.get_split_candidate(shard) else { return Ok(()) };
         for (shard, message) in split::split_if_too_large(state, step, directory).await? {
             step.send(shard, encode(&Message::Split(Box::new(message))));
         }

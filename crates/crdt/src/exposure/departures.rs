@@ -118,3 +118,50 @@ impl DepartureGraph {
         relocations.into_values().filter(|each| !each.sources.contains(&each.target)).collect()
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use pandofs_runtime::hash::mix_bits;
+
+    use super::*;
+
+    fn create_graph(seed: u64) -> DepartureGraph {
+        let mut counter = seed << 32;
+        let mut draw = |limit: u64| {
+            counter += 1;
+            mix_bits(counter) % limit
+        };
+        let mut graph = DepartureGraph::default();
+        (2..12).for_each(|child| graph.dependents.entry(Inode(draw(child))).or_default().push(Inode(child)));
+        for time in 1..20 {
+            let timestamp = Timestamp { time, origin: SiteId(draw(3) as u16), sequence: 0 };
+            let merged = (0..3).map(|site| (SiteId(site), draw(time))).collect();
+            let context = (draw(4) > 0).then(|| OperationContext { merged, ..OperationContext::default() });
+            let former_parent = (draw(4) > 0).then(|| Inode(draw(12)));
+            let change = PathChange { directory: Inode(draw(12)), former_parent, timestamp, context };
+            graph.departures.extend(former_parent.map(|_| (change.clone(), Inode(12))));
+            graph.changes.push(change);
+        }
+        graph
+    }
+
+    /// The causes of each departure.
+    fn list_causes(graph: &DepartureGraph) -> impl Iterator<Item = (Timestamp, Timestamp)> {
+        let relocations = graph.list_relocations().into_iter();
+        relocations.flat_map(|Relocation { causes, .. }| (1..causes.len()).map(move |index| (causes[0], causes[index])))
+    }
+
+    #[test]
+    fn shared_walks_find_the_newest_causes_that_separate_walks_find() {
+        for seed in 0..2000 {
+            let mut graph = create_graph(seed);
+            let get_entry = |(departure, cause): (Timestamp, Timestamp)| ((departure, cause.origin), cause);
+            let (actual, mut expected) = (BTreeMap::from_iter(list_causes(&graph).map(get_entry)), BTreeMap::new());
+            for change in std::mem::take(&mut graph.changes) {
+                graph.changes = vec![change];
+                expected.extend(list_causes(&graph).map(get_entry));
+            }
+            assert_eq!(actual, expected, "seed {seed}");
+        }
+    }
+}

@@ -86,6 +86,7 @@ pub(super) async fn find_relocations(
         }
         step.lock_set(locks).await?;
     };
+    probe!("namespace.departures_compared" if findings.compared_count > 0);
     count!("merges.compared_departures", findings.compared_count);
     step.write_all(writes);
     Ok(findings)

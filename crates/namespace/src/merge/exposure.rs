@@ -163,6 +163,7 @@ impl ExposureCheck {
         }
         directories.extend(check.relocations.iter().map(|each| each.inode).filter(|&inode| is_directory_inode(inode)));
         let mut outbox = Outbox::new(state, ShardId::TOPOLOGY);
+        probe!("namespace.ownerships_requested");
         count!("merges.ownership_requests", directories.len() + findings.missing_accesses.len());
         for directory in findings.missing_accesses {
             outbox.get_message(state.shards.get_home_shard(directory)).search_access_requests.push(directory);

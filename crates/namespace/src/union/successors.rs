@@ -10,7 +10,7 @@ use pandofs_crdt::{Inode, Union};
 use pandofs_protocol::{Call, Error, Response};
 use pandofs_runtime::codec::encode_inline;
 use pandofs_runtime::{HashMap, probe};
-use pandofs_store::{JobAborted, JobStep, LockMode, Write};
+use pandofs_store::{ShardTransaction, StoreError, Write, WriteBatch};
 use pandofs_transport::ShardId;
 
 use crate::application::NodeState;
@@ -42,7 +42,7 @@ impl Successors {
         Some(self.rows.get(&member)?.0)
     }
 
-    /// Each deletion of a member requests the maintenance job that calls this, so the batch need not adapt.
+    /// Each deletion of a member requests the scan that calls this, so the batch need not adapt.
     pub fn list_expired_members(&self) -> Vec<Inode> {
         let count = self.rows.len().saturating_sub(MAX_SUCCESSOR_COUNT).min(EXPIRY_BATCH_SIZE);
         self.by_age.iter().take(count).map(|&(_, member)| member).collect()
@@ -65,10 +65,17 @@ pub(crate) fn write_successor(
     }
 }
 
-pub(super) async fn expire_successors(state: &NodeState, shard: ShardId, step: &mut JobStep) -> Result<(), JobAborted> {
-    let members = state.list_expired_successors(shard);
-    step.lock_all(members.iter().map(|&member| (get_header_lock(member), LockMode::Exclusive))).await?;
-    members.into_iter().for_each(|member| step.write(Write::Delete { key: RowKey::Successor(member).encode() }));
+pub(super) fn expire_successors(
+    state: &NodeState,
+    shard: ShardId,
+    transaction: &ShardTransaction,
+    writes: &mut WriteBatch,
+) -> Result<(), StoreError> {
+    for member in state.list_expired_successors(shard) {
+        if transaction.try_lock(get_header_lock(member))? {
+            writes.push(Write::Delete { key: RowKey::Successor(member).encode() });
+        }
+    }
     Ok(())
 }
 

@@ -8,6 +8,7 @@ use pandofs_crdt::testing::parse_command;
 use pandofs_fsck::check_cluster;
 use pandofs_namespace::NamespaceOptions;
 use pandofs_protocol::{AttributeChanges, ConflictKind, Error, Inode, Ownership};
+use pandofs_runtime::probe::set_observer;
 use pandofs_runtime_sim::Simulation;
 use pandofs_server::{NodeOptions, SimulatedCluster};
 use pandofs_transport::{Layout, SiteId};
@@ -208,6 +209,39 @@ fn departure_that_a_later_call_makes_exposing_is_remembered() {
             run_script(&cluster, 2, "mkdir open/x").await;
             cluster.pull_operations(SiteId(1), &[SiteId(2)]).await;
             assert_eq!(format_restricted_paths(&pull_from_all(&cluster, site_index).await), "open/d=700");
+        });
+    }
+}
+
+/// A `chmod` deletes what the topology shard knows of its directory, as an upgrade leaves it for all. One merge then reads it again.
+#[test]
+fn races_below_equal_barriers_are_neither_compared_nor_read_from_other_shards() {
+    for (top, inner) in [("public", "755"), ("private", "755"), ("team", "750"), ("open", "700")] {
+        Simulation::run(1, async |simulation| {
+            let format_script = |script: &str| script.replace('T', top).replace('M', inner);
+            let setup = format_script(
+                "mkdir T/a M; mkdir T/b M; mkdir T/c 711; mkdir T/a/d M; mkdir T/a/d/s M; mkdir T/a/d/s/t M",
+            );
+            let cluster = start_race(simulation, &setup, &[]).await;
+            for script in ["chmod T/c 770; chmod T/c M", "mv T/a/d T/c/d", "mv T/c/d T/a/d"] {
+                run_script(&cluster, 0, &format_script(script)).await;
+                run_script(&cluster, 1, "mkdir other; rm other").await;
+                merge_sites(&cluster).await;
+            }
+            isolate_sites(simulation);
+            for (site_index, script) in
+                (0..).zip(["mv T/a/d T/c/d", "mv T/a/d/s T/b/s; mv T/b/s/t T/c/t", "mv T/a/d T/b/d"])
+            {
+                run_script(&cluster, site_index, &format_script(script)).await;
+            }
+            set_observer(Some(Box::new(move |name, _| {
+                assert!(
+                    !["namespace.departures_compared", "namespace.ownerships_requested"].contains(&name),
+                    "{top}: {name}"
+                );
+            })));
+            merge_sites(&cluster).await;
+            set_observer(None);
         });
     }
 }

@@ -35,6 +35,11 @@ impl ShardTransaction<'_> {
         self.leader.try_lock(self.id, lock, LockMode::Exclusive)
     }
 
+    /// Like [`Self::try_lock`], in shared mode.
+    pub fn try_lock_shared(&self, lock: LockId) -> Result<bool, StoreError> {
+        self.leader.try_lock(self.id, lock, LockMode::Shared)
+    }
+
     /// The committed rows. Never write to it.
     pub fn get_table(&self) -> &Table {
         &self.leader.table

@@ -105,7 +105,7 @@ fn costs_are_counted_per_call() {
         }
     });
     let mut call_counts = BTreeMap::new();
-    for line in cluster.run_command("bench counters --duration 1").lines() {
+    for line in cluster.run_command("bench counters --cluster DIR --duration 1").lines() {
         let sample: Value = serde_json::from_str(line).unwrap();
         call_counts.insert(sample["node"].to_string(), sample["counters"]["calls"].as_u64().unwrap_or(0));
     }

@@ -7,8 +7,6 @@ use crate::Mix;
 
 /// The rate that one thread generates with time to spare.
 const RATE_PER_THREAD: u64 = 15_000;
-/// Lower, because each thread has only a few system calls in flight.
-const MOUNT_RATE_PER_THREAD: u64 = 1000;
 /// For phases that run as fast as the cluster allows.
 const CLOSED_LOOP_THREAD_COUNT: usize = 2;
 
@@ -119,10 +117,10 @@ impl Workload {
 }
 
 impl Settings {
-    pub(crate) fn get_threads_per_site(&self) -> usize {
-        let rate_per_thread = if self.uses_mounts { MOUNT_RATE_PER_THREAD } else { RATE_PER_THREAD };
-        let count_threads = |rate: u64| (rate.div_ceil(rate_per_thread) as usize).clamp(1, self.clients_per_site);
-        self.threads_per_site.unwrap_or(match self.workload {
+    /// `mount_count` is that of one site over all machines, if the calls go through mounts. Each then has one thread.
+    pub(crate) fn get_threads_per_site(&self, mount_count: Option<usize>) -> usize {
+        let count_threads = |rate: u64| (rate.div_ceil(RATE_PER_THREAD) as usize).clamp(1, self.clients_per_site);
+        self.threads_per_site.or(mount_count).unwrap_or(match self.workload {
             Workload::Ramp { ref rates, .. } => count_threads(rates.iter().copied().max().unwrap_or(0)),
             Workload::Metadata { load, .. } | Workload::Eda { load, .. } => count_threads(load.rate),
             Workload::Feed { rate, .. } => count_threads(rate).max(CLOSED_LOOP_THREAD_COUNT),

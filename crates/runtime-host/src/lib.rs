@@ -48,7 +48,7 @@ use pandofs_cluster_config::{ClusterDirectory, ClusterError};
 use pandofs_runtime::SharedRuntime;
 use pandofs_transport::ShardRouter;
 pub use revocation::{exchange_revocations, follow_revocations, serve_revocations};
-pub use runtime::run_on_runtime;
+pub use runtime::{run_on_runtime, run_with_thread_limit};
 pub use socket_buffers::warn_about_socket_buffers;
 
 #[derive(Debug, thiserror::Error)]
@@ -77,7 +77,7 @@ pub fn run_with_router<T>(
     identity: Identity,
     main: impl AsyncFnOnce(Rc<ShardRouter>) -> T,
 ) -> Result<T, HostError> {
-    runtime::run_with_thread_limit(runtime::CLIENT_BLOCKING_THREAD_LIMIT, async |runtime| {
+    run_with_thread_limit(runtime::CLIENT_BLOCKING_THREAD_LIMIT, async |runtime| {
         let router = create_router(runtime.clone(), cluster, identity)?;
         let output = main(router.clone()).await;
         // Files that `main` has dropped are saved and unlocked in the background.

@@ -55,7 +55,8 @@ pub fn run_on_runtime<T>(main: impl AsyncFnOnce(SharedRuntime) -> T) -> T {
     run_with_thread_limit(BLOCKING_THREAD_LIMIT, main)
 }
 
-pub(crate) fn run_with_thread_limit<T>(blocking_thread_limit: usize, main: impl AsyncFnOnce(SharedRuntime) -> T) -> T {
+/// Like [`run_on_runtime`], with up to `blocking_thread_limit` threads for blocking work.
+pub fn run_with_thread_limit<T>(blocking_thread_limit: usize, main: impl AsyncFnOnce(SharedRuntime) -> T) -> T {
     let event_loop = Builder::new_current_thread()
         .enable_all()
         .max_blocking_threads(blocking_thread_limit)

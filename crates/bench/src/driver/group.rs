@@ -19,7 +19,7 @@ use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
 use pandofs_cluster_config::ClusterDirectory;
 use pandofs_dev::{DevCluster, UsageError};
 use pandofs_progress::{SITE_QUERY_TIMEOUT, list_active_sites};
-use pandofs_runtime_host::{Identity, run_on_runtime, run_with_router};
+use pandofs_runtime_host::{Identity, run_with_router, run_with_thread_limit};
 use pandofs_transport::SiteId;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -84,7 +84,9 @@ impl Group {
             if settings.uses_mounts { list_mount_points(cluster, settings, &sites)? } else { Vec::new() };
         let machines = Machines::connect(settings.machine.as_ref())?;
         let settings = agree_on_settings(&machines, settings, &sites)?;
-        let threads_per_site = settings.get_threads_per_site().next_multiple_of(machines.count);
+        let mount_count = machines.gather_values(mount_points.iter().map(Vec::len).max())?.into_iter().max().flatten();
+        let mount_count = mount_count.map(|count| count * machines.count);
+        let threads_per_site = settings.get_threads_per_site(mount_count).next_multiple_of(machines.count);
         let worker_count = threads_per_site * sites.len();
         let local_indexes = Vec::from_iter((machines.index..worker_count).step_by(machines.count));
         let progress = ProgressBar::new_spinner().with_finish(ProgressFinish::AndClear);
@@ -190,7 +192,7 @@ impl Group {
         let is_aborted = watch::Sender::new(false);
         let run_thread = |index| -> Result<Option<(usize, T)>> {
             let (mut guard, mut receiver) = (AbortGuard(Some(&is_aborted)), is_aborted.subscribe());
-            run_on_runtime(async |runtime| {
+            run_with_thread_limit(super::load::BLOCKING_THREAD_LIMIT, async |runtime| {
                 let worker = Worker::new(self.clone(), index, runtime)?;
                 match select(pin!(program(worker)), pin!(receiver.wait_for(|is_aborted| *is_aborted))).await {
                     Either::Left((result, _)) => result.map(|output| Some((index, output))).inspect(|_| guard.0 = None),

@@ -17,8 +17,10 @@ use crate::outcome::Outcome;
 
 /// A closed loop has one part in this many of the calls in flight that an open loop may have.
 const CLOSED_LOOP_DIVISOR: usize = 4;
-/// A worker has 16 blocking threads for system calls. Probes must not queue behind the load, so some stay free.
-const MOUNT_CONCURRENCY: usize = 12;
+/// The system calls that a worker has in flight on its mount.
+const MOUNT_CONCURRENCY: usize = 64;
+/// Probes must not queue behind the load, so some threads stay free.
+pub(super) const BLOCKING_THREAD_LIMIT: usize = MOUNT_CONCURRENCY + 8;
 
 pub trait CallSource: 'static {
     /// Draws a call from the mix, makes it, and checks the answer.

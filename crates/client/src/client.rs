@@ -12,6 +12,7 @@ use pandofs_transport::{ShardRouter, SiteId};
 use crate::handle_leases::HandleLeases;
 use crate::hints::InodeCache;
 use crate::namespace::entries::KnownDirectory;
+use crate::namespace::read_ahead::Traversals;
 use crate::open_file::version_changes::VersionChanges;
 use crate::open_file::{Barrier, OpenFiles};
 use crate::rpc::connection::{Connection, PendingCall};
@@ -36,6 +37,7 @@ pub struct Client {
     /// Set in the clone that sends an open.
     pub(crate) handle_ticket: Option<HandleTicket>,
     pub(crate) thread: ThreadId,
+    pub(crate) recalls_own_entries: bool,
 }
 
 pub(crate) struct Shared {
@@ -49,6 +51,7 @@ pub(crate) struct Shared {
     pub directories: RefCell<InodeCache<KnownDirectory>>,
     /// The number of this client's renames that changed a parent.
     pub move_count: Cell<u64>,
+    pub traversals: RefCell<Traversals>,
 }
 
 impl Client {
@@ -65,21 +68,33 @@ impl Client {
             handle_leases: RefCell::default(),
             directories: RefCell::new(InodeCache::new(DIRECTORY_CACHE_GENERATION_SIZE)),
             move_count: Cell::new(0),
+            traversals: RefCell::default(),
         };
         shared.chunks.set_outage_detector(shared.connection.outage_detector.clone());
         let open_files = shared.open_files.clone();
         shared.connection.tokens.add_use_check(move |inode| open_files.is_open(inode));
-        Self { shared: Rc::new(shared), credentials, handle_ticket: None, thread: ThreadId::UNKNOWN }
+        Self {
+            shared: Rc::new(shared),
+            credentials,
+            handle_ticket: None,
+            thread: ThreadId::UNKNOWN,
+            recalls_own_entries: false,
+        }
     }
 
     /// A clone whose calls are made as another user.
     pub fn with_credentials(&self, credentials: Credentials) -> Self {
-        Self { shared: self.shared.clone(), credentials, handle_ticket: None, thread: self.thread }
+        Self { shared: self.shared.clone(), credentials, handle_ticket: None, ..*self }
     }
 
     /// A clone whose calls are those of `thread`. See [`crate::open_file::ClientTimeouts::first_write`].
     pub fn with_thread(&self, thread: ThreadId) -> Self {
         Self { thread, ..self.clone() }
+    }
+
+    /// A clone whose changes of entries are passed to the [recall handler](Self::enable_cache), like those of other clients.
+    pub fn with_own_recalls(&self) -> Self {
+        Self { recalls_own_entries: true, ..self.clone() }
     }
 
     /// Sets how long the calls of all clones wait for a quorum at their site. With [`crate::HARD_CALL_TIMEOUT`], they wait
@@ -131,7 +146,9 @@ impl Client {
             })?;
             self.start_effect()?;
         }
+        let recalls_own_cache = self.recalls_own_entries && !call.list_parents().is_empty();
         let mut call = PendingCall::new(self.credentials.clone(), call);
+        call.recalls_own_cache = recalls_own_cache;
         call.set_handle_ticket(self.handle_ticket);
         let connection = &self.shared.connection;
         match self.run_until_abandoned(connection.send_call(&mut call)).await {

@@ -18,6 +18,7 @@ use crate::last_attributes::LastAttributes;
 use crate::lookup::{LastLookups, Lookup};
 use crate::mount::MountFlags;
 use crate::nodes::{NodeId, NodeTable};
+use crate::permission_checks::KernelStacks;
 use crate::polling::Polling;
 use crate::process_files::{MAX_READER_THREAD_COUNT, ProcessFileReader};
 use crate::revalidation::Denials;
@@ -39,6 +40,7 @@ pub(crate) struct MountState {
     pub unread_replies: RefCell<HashMap<HandleId, Rc<RefCell<Bytes>>>>,
     pub directories: HandleTable<OpenDirectory>,
     pub interrupts: Interrupts,
+    pub kernel_stacks: KernelStacks,
     pub last_attributes: LastAttributes,
     pub last_lookups: LastLookups,
     pub denials: Denials,
@@ -80,6 +82,7 @@ impl MountState {
             kernel_cache,
             directories: HandleTable::default(),
             interrupts: Interrupts::default(),
+            kernel_stacks: KernelStacks::default(),
             last_attributes: LastAttributes::default(),
             last_lookups: LastLookups::default(),
             denials: Denials::default(),

@@ -34,6 +34,7 @@ mod negotiation;
 mod nodes;
 mod notifications;
 mod open_files;
+mod permission_checks;
 mod polling;
 mod process_files;
 mod read_ahead;

@@ -192,8 +192,13 @@ impl Context {
     }
 
     pub async fn look_up_name(&self, parent: Inode, name: Bytes) -> Result<Attributes, Failure> {
+        // Outdated times get no timeout, so a `stat` asks again.
+        let find_earlier = |directory| {
+            let node = self.mount.nodes.borrow().find_node(directory)?;
+            self.mount.last_attributes.find_attributes(node).filter(|last| last.inode == directory)
+        };
         let look_up = async |parent, name: &[u8]| {
-            self.read_as_caller(async |client| client.lookup_component(parent, name).await).await
+            self.read_as_caller(async |client| client.lookup_component(parent, name, find_earlier).await).await
         };
         let (thread_id, result) = (self.thread_id, look_up(parent, &name).await);
         let stale_name = self.mount.last_lookups.take_stale_name(thread_id, parent, &name);

@@ -79,6 +79,11 @@ impl NodeTable {
         self.ids_by_inode.contains_key(&inode)
     }
 
+    /// The newest node of the directory `inode`.
+    pub fn find_node(&self, inode: Inode) -> Option<NodeId> {
+        self.ids_by_inode.get(&inode).copied()
+    }
+
     pub fn is_empty(&self) -> bool {
         self.nodes.is_empty()
     }

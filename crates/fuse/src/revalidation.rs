@@ -54,6 +54,11 @@ impl Context {
             return Box::pin(self.serve_walker_lookup(location)).await;
         }
         let result = self.create_entry_reply(parent, name, Context::look_up_name).await;
+        if matches!(result, Err(Failure(Errno::ENOENT)))
+            && let Some(absence) = mount.lease_absence(&location, thread_id)
+        {
+            return Ok(Box::new(move || absence));
+        }
         let Some((node, inode)) = mount.nodes.borrow().find_live_node(&location) else { return result };
         let result = match result {
             Err(Failure(Errno::EACCES)) => mount.client.get_attributes(inode).await.map_err(Failure::from),

@@ -6,7 +6,8 @@ use std::rc::Rc;
 use futures_util::TryFutureExt;
 use pandofs_protocol::cache::CacheRequest;
 use pandofs_protocol::limits::{
-    MAX_GROUP_COUNT, MAX_ID_RANGE_COUNT, MAX_PAGE_ENTRIES, MAX_WRITER_KEY_COUNT, validate_name,
+    MAX_GROUP_COUNT, MAX_ID_RANGE_COUNT, MAX_LEASED_CONTENT_COUNT, MAX_PAGE_ENTRIES, MAX_WRITER_KEY_COUNT,
+    validate_name,
 };
 use pandofs_protocol::{
     Call, Create, Error, FilesetCall, FilesetId, HandleRenewal, Inode, ListDirectory, PROTOCOL_VERSION, Redirect,
@@ -215,10 +216,15 @@ impl NamespaceService {
             Call::LeaseNames { names, .. } if names.len() > MAX_PAGE_ENTRIES as usize => {
                 return Err(Error::InvalidArgument);
             }
+            Call::LeaseNames { names, with_content: true, .. } if names.len() > MAX_LEASED_CONTENT_COUNT => {
+                return Err(Error::InvalidArgument);
+            }
             Call::GetPlacementStamps { directories } if directories.len() > MAX_PAGE_ENTRIES as usize => {
                 return Err(Error::InvalidArgument);
             }
-            Call::LeaseNames { parent, names } => names.iter().try_for_each(|name| validate_location(parent, name))?,
+            Call::LeaseNames { parent, names, .. } => {
+                names.iter().try_for_each(|name| validate_location(parent, name))?
+            }
             Call::PollFiles(_) | Call::ListBlockingHolders { .. } if shard == ShardId::TOPOLOGY => {
                 return Err(Error::WrongShard);
             }

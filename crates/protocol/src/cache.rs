@@ -33,6 +33,7 @@ pub enum LeasedValue {
     Access {
         directory: Inode,
         ownership: Ownership,
+        representative: Option<Inode>,
         is_split: bool,
     },
     Name {
@@ -83,7 +84,7 @@ impl CacheKey {
     }
 }
 
-/// Protects the state and the ownership of `directory`, and whether it is split.
+/// Protects the state, the ownership and the union of `directory`, and whether it is split.
 pub fn get_access_key(directory: Inode) -> CacheKey {
     CacheKey::new(directory, get_header_lock(directory), LockMode::Exclusive)
 }

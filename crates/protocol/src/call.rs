@@ -124,8 +124,9 @@ pub enum Call {
     GetStatistics { shard: ShardId },
     /// `Lease`.
     PollLease { shard: ShardId, poll: LeasePoll },
-    /// `Done`. Leases the entries and the attributes of those `names` that are on the shard of the first.
-    LeaseNames { parent: Inode, names: Vec<Bytes> },
+    /// `Done`. Leases the entries and the attributes of those `names` that are on the shard of the first, and
+    /// with `with_content` also their manifests.
+    LeaseNames { parent: Inode, names: Vec<Bytes>, with_content: bool },
     /// `Done`. Leases the times of the partition of `directory` on `shard`.
     LeasePartition { directory: Inode, shard: ShardId },
     /// `Done`, with the token of `inode` if the user may search all directories above it. The cost grows with its depth.
@@ -396,7 +397,7 @@ impl Call {
             Self::Snapshot(call) => call.get_shard(shards),
             Self::Fileset(call) => call.get_shard(shards),
             Self::Restore(restore) => shards.get_home_shard(restore.expected.inode),
-            Self::LeaseNames { parent, names } => get_entry_shard(*parent, names.first().map_or(&[], |name| name)),
+            Self::LeaseNames { parent, names, .. } => get_entry_shard(*parent, names.first().map_or(&[], |name| name)),
             Self::Acquire(Acquire { file, .. }) | Self::WaitForLock(LockWait { file, .. }) => {
                 shards.get_home_shard(file.inode)
             }

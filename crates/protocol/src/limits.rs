@@ -23,6 +23,8 @@ pub const MAX_LOCKS_PER_HOLDER: usize = 1024;
 pub const MAX_LOCKS_PER_FILE: usize = 4096;
 /// Nodes cap the entry count of a listing page at this value.
 pub const MAX_PAGE_ENTRIES: u32 = 4096;
+/// The names of a [`crate::Call::LeaseNames`] that asks for their content.
+pub const MAX_LEASED_CONTENT_COUNT: usize = 128;
 
 /// The files of one [`crate::Call::CommitFiles`].
 pub const MAX_GROUP_COMMIT_COUNT: usize = 256;

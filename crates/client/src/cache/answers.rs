@@ -63,6 +63,13 @@ impl Cache {
             && (self.shard_map.get_home_shard(inode) != shard || self.find_attributes(inode).is_some())
     }
 
+    /// The encoded manifest of `inode`, if it is cached.
+    pub fn find_manifest(&self, inode: Inode) -> Option<Bytes> {
+        self.read_value(self.shard_map.get_home_shard(inode), get_inode_key(inode), |value| {
+            Some(value.get_inode_value()?.content.as_ref()?.manifest.clone())
+        })
+    }
+
     /// The ownership of `parent`, if `shard` is the one that holds `name`.
     pub(super) fn find_access(&self, shard: ShardId, parent: Inode, name: &[u8]) -> Option<Ownership> {
         self.read_value(shard, get_access_key(parent), |value| {
@@ -76,12 +83,8 @@ impl Cache {
     /// that is present is worth a call, which leases its attributes too.
     pub(super) fn find_name(&self, shard: ShardId, parent: Inode, name: &Bytes) -> Option<(Ownership, Option<Target>)> {
         let ownership = self.find_access(shard, parent, name)?;
-        let target = self.read_name(shard, parent, name).or_else(|| {
-            self.read_value(shard, get_inode_key(parent), |value| {
-                let entries = value.get_inode_value()?.entries.as_ref()?;
-                (!entries.contains_key(&(NameHash::compute(name), name.clone()))).then_some(None)
-            })
-        });
+        let target =
+            self.read_name(shard, parent, name).or_else(|| self.is_unlisted(shard, parent, name).then_some(None));
         Some((ownership, target?))
     }
 

@@ -5,7 +5,7 @@ use std::time::Duration;
 use pandofs_types::POLL_TIME;
 
 /// A lease is kept for a second, so this bounds the polls to about two for each read.
-pub(super) const BUSY_READ_COUNT: u32 = 8;
+pub(crate) const BUSY_READ_COUNT: u32 = 8;
 
 /// When a caching client holds the lease of a shard. Without the lease, its reads go to the leader.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -86,6 +86,7 @@ impl<'a> Mutation<'a> {
             Call::SetLocks(request) => mutation.expect_inode_change(request.inode),
             _ => {}
         }
+        mutation.parents.iter().for_each(|&parent| cache.reset_check_count(parent));
         let released = mutation.parents.iter().filter(|&&parent| mutation.try_release_parent(parent));
         mutation.released_keys = released.map(|&parent| get_inode_key(parent).lease).collect();
         mutation.keys.sort();
@@ -295,7 +296,7 @@ impl<'a> Mutation<'a> {
         if is_directory_inode(inode) {
             self.drop_value(get_access_key(inode).lease);
             self.update_values(self.cache.shard_map.get_home_shard(inode), |values| {
-                values.insert_access(inode, attributes.get_ownership(), false)
+                values.insert_access(inode, attributes.get_ownership(), attributes.representative, false)
             });
         }
     }

@@ -24,6 +24,7 @@ pub(super) type Entries = BTreeMap<(NameHash, Bytes), ListedTarget>;
 pub(super) enum Value {
     Access {
         ownership: Ownership,
+        representative: Option<Inode>,
         is_split: bool,
         /// Unique. A change of the directory's union can change any name, and recalls only this value.
         generation: u64,
@@ -110,10 +111,16 @@ impl Values {
         self.values.remove(&key).inspect(|(_, value)| self.size -= value.get_size())
     }
 
-    pub fn insert_access(&mut self, directory: Inode, ownership: Ownership, is_split: bool) {
+    pub fn insert_access(
+        &mut self,
+        directory: Inode,
+        ownership: Ownership,
+        representative: Option<Inode>,
+        is_split: bool,
+    ) {
         self.last_generation += 1;
         let generation = self.get_generation(directory).unwrap_or(self.last_generation);
-        self.insert(get_access_key(directory), Value::Access { ownership, is_split, generation });
+        self.insert(get_access_key(directory), Value::Access { ownership, representative, is_split, generation });
     }
 
     /// Has no effect without the `Access` value of the parent, which must not have changed since `target` was read.
@@ -150,7 +157,9 @@ impl Values {
     /// `reply` is the one with which `value` has arrived.
     pub fn insert_leased(&mut self, key: CacheKey, value: LeasedValue, reply: Option<&Reply>) {
         match (value, reply) {
-            (LeasedValue::Access { ownership, is_split, .. }, _) => self.insert_access(key.inode, ownership, is_split),
+            (LeasedValue::Access { ownership, representative, is_split, .. }, _) => {
+                self.insert_access(key.inode, ownership, representative, is_split)
+            }
             (LeasedValue::Name { name, target, .. }, _) => self.insert_name(key, &name, target),
             (LeasedValue::Inode { attributes, content, is_plain }, _) => {
                 self.update_inode(key, |value| {

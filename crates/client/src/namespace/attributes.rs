@@ -23,6 +23,11 @@ impl Client {
         }
     }
 
+    /// The attributes of `directory` from its home partition alone. If it is split, their times are incomplete.
+    pub async fn get_home_attributes(&self, directory: Inode) -> Result<Attributes, Error> {
+        Ok(Attributes { inode: directory, ..self.fetch_attributes(directory, false).await? })
+    }
+
     pub(crate) async fn fetch_attributes(&self, inode: Inode, combine_partitions: bool) -> Result<Attributes, Error> {
         loop {
             let change_count = self.shared.version_changes.get_count();

@@ -22,10 +22,17 @@ pub(crate) struct KnownDirectory {
 }
 
 impl Client {
-    /// Like [`Self::lookup`], and remembers the parent of a directory for [`Self::get_parent`].
-    pub async fn lookup_component(&self, parent: Inode, name: &[u8]) -> Result<Attributes, Error> {
+    /// Like [`Self::lookup`], and remembers the parent of a directory for [`Self::get_parent`]. For a directory whose
+    /// attributes would cost another call, it returns those of `find_earlier` if they [have the same
+    /// access](Self::has_same_access). Their times can be outdated, and then have no lease.
+    pub async fn lookup_component(
+        &self,
+        parent: Inode,
+        name: &[u8],
+        find_earlier: impl Fn(Inode) -> Option<Attributes>,
+    ) -> Result<Attributes, Error> {
         let move_count = self.shared.move_count.get();
-        let attributes = self.lookup(parent, name).await?;
+        let attributes = self.find_entry_attributes(parent, name, find_earlier).await?;
         self.locate_buffers(&attributes).await?;
         if attributes.kind == FileKind::Directory {
             let known = KnownDirectory { parent, move_count };
@@ -46,12 +53,27 @@ impl Client {
 
     /// The times of a split directory are incomplete here; [`Self::get_attributes`] combines them.
     pub async fn lookup(&self, parent: Inode, name: &[u8]) -> Result<Attributes, Error> {
+        self.find_entry_attributes(parent, name, |_| None).await
+    }
+
+    async fn find_entry_attributes(
+        &self,
+        parent: Inode,
+        name: &[u8],
+        find_earlier: impl Fn(Inode) -> Option<Attributes>,
+    ) -> Result<Attributes, Error> {
         for _ in 0..MAX_LOOKUP_ATTEMPTS {
             let change_count = self.shared.version_changes.get_count();
             let entry = self.lookup_entry(parent, name).await?;
             let current = entry.attributes.and_then(|attributes| self.observe_attributes(attributes, change_count));
             if let Some(attributes) = current {
                 return Ok(attributes);
+            }
+            if entry.kind == FileKind::Directory
+                && self.get_cached_attributes(entry.inode).is_none()
+                && let Some(earlier) = find_earlier(entry.inode).filter(|earlier| self.has_same_access(earlier))
+            {
+                return Ok(earlier);
             }
             match self.fetch_attributes(entry.inode, false).await {
                 Ok(attributes) if attributes.link_count > 0 => return Ok(attributes),

@@ -42,7 +42,7 @@ pub struct Listing {
 struct Page {
     /// The cursor for which it was fetched.
     start: NameHash,
-    content: DirectoryPage,
+    content: Rc<DirectoryPage>,
     /// The entries before this index are leased, or are being leased by `batches`.
     leased_count: usize,
     /// Each with the index of its first entry.
@@ -190,6 +190,10 @@ impl Listing {
             }
         };
         self.start_prefetching(&content);
+        let content = Rc::new(content);
+        if self.handle_lease.is_some() {
+            self.client.record_listed_page(self.directory, content.clone());
+        }
         self.page = Some(Page { start: cursor, content, leased_count: 0, batches: VecDeque::new() });
         Ok(())
     }

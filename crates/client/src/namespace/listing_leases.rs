@@ -2,14 +2,15 @@
 
 use futures_util::future::{OptionFuture, join, join_all};
 use futures_util::{StreamExt, stream};
-use pandofs_protocol::{Call, ShardMap};
+use pandofs_protocol::Call;
+use pandofs_protocol::limits::MAX_LEASED_CONTENT_COUNT;
 use tokio::sync::{mpsc, oneshot};
 
 use crate::namespace::listing::PageReceiver;
 use crate::{Client, DirectoryEntry, FileKind, Inode};
 
 /// The entries that one call leases. They occupy the leader for about 1 ms.
-pub(crate) const LEASE_BATCH_SIZE: usize = 128;
+pub(crate) const LEASE_BATCH_SIZE: usize = MAX_LEASED_CONTENT_COUNT;
 const CONCURRENT_BATCH_COUNT: usize = 3;
 
 /// Passes on each of `pages` when its entries are leased. Each partition has its own task, so their leaders work at once.
@@ -36,33 +37,45 @@ pub(crate) fn start_leasing(
     entries: &[DirectoryEntry],
 ) -> Option<oneshot::Receiver<()>> {
     let connection = &client.shared.connection;
-    let (cache, shard) = (connection.cache.get()?.clone(), connection.get_entry_shard(parent, &entries.first()?.name));
-    if !cache.record_reads(shard, entries.len() as u32) {
+    let shard = connection.get_entry_shard(parent, &entries.first()?.name);
+    if !connection.cache.get()?.record_reads(shard, entries.len() as u32) {
         return None;
     }
     let (caller, entries, (sender, receiver)) = (client.clone(), entries.to_vec(), oneshot::channel());
-    let shard_map = ShardMap::new(&client.get_router().layout);
     client.get_runtime().spawn(async move {
-        let lease_names = async {
-            cache.wait_for_lease(shard).await;
-            let missing = entries.iter().filter(|entry| !cache.has_entry(shard, parent, &entry.name, entry.inode));
-            let names: Vec<_> = missing.map(|entry| entry.name.clone()).collect();
-            if !names.is_empty() {
-                let _ = caller.send_call(Call::LeaseNames { parent, names }).await;
-            }
-        };
-        let lease_attributes = async |inode| {
-            let home = shard_map.get_home_shard(inode);
-            if cache.record_reads(home, 1) {
-                cache.wait_for_lease(home).await;
-                let _ = caller.send_call(Call::GetAttributes { inode, combine_partitions: false }).await;
-            }
-        };
-        // A file stays on its shard when its entry is moved, or its directory is split.
-        let files = entries.iter().filter(|entry| entry.kind != FileKind::Directory).map(|entry| entry.inode);
-        let moved_files = files.filter(|&inode| shard_map.get_home_shard(inode) != shard);
-        join(lease_names, join_all(moved_files.map(lease_attributes))).await;
+        lease_entries(&caller, parent, &entries, false).await;
         drop(sender);
     });
     Some(receiver)
+}
+
+/// `entries` are at most [`LEASE_BATCH_SIZE`] of one partition, whose shard is busy. `with_content` also leases their manifests.
+pub(crate) async fn lease_entries(client: &Client, parent: Inode, entries: &[DirectoryEntry], with_content: bool) {
+    let connection = &client.shared.connection;
+    let (Some(cache), Some(first)) = (connection.cache.get(), entries.first()) else { return };
+    let shard = connection.get_entry_shard(parent, &first.name);
+    let is_missing = |entry: &&DirectoryEntry| {
+        let needs_content =
+            with_content && entry.kind == FileKind::Regular && client.get_home_shard(entry.inode) == shard;
+        !cache.has_entry(shard, parent, &entry.name, entry.inode)
+            || needs_content && cache.find_manifest(entry.inode).is_none()
+    };
+    let lease_names = async {
+        cache.wait_for_lease(shard).await;
+        let names = Vec::from_iter(entries.iter().filter(is_missing).map(|entry| entry.name.clone()));
+        if !names.is_empty() {
+            let _ = client.send_call(Call::LeaseNames { parent, names, with_content }).await;
+        }
+    };
+    let lease_attributes = async |inode| {
+        let home = client.get_home_shard(inode);
+        if cache.record_reads(home, 1) {
+            cache.wait_for_lease(home).await;
+            let _ = client.send_call(Call::GetAttributes { inode, combine_partitions: false }).await;
+        }
+    };
+    // A file stays on its shard when its entry is moved, or its directory is split.
+    let files = entries.iter().filter(|entry| entry.kind != FileKind::Directory).map(|entry| entry.inode);
+    let moved_files = files.filter(|&inode| client.get_home_shard(inode) != shard);
+    join(lease_names, join_all(moved_files.map(lease_attributes))).await;
 }

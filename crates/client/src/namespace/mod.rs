@@ -7,4 +7,5 @@ pub mod filesets;
 pub mod listing;
 mod listing_leases;
 mod paths;
+pub(crate) mod read_ahead;
 mod site;

@@ -248,6 +248,9 @@ impl Client {
     /// As in POSIX, this succeeds if the file has lost its last name since `inode` was looked up. It waits for the file's
     /// delegation only to truncate it.
     pub async fn open_file(&self, inode: Inode, options: OpenOptions) -> Result<File, Error> {
+        if options.get_required_access() == AccessMask::READ {
+            self.record_opened_file(inode);
+        }
         let (mut opening, lease) = (Opening::start(self), self.start_open(self.get_home_shard(inode)));
         let file = opening.fetch_file(&lease.client, inode, options).await?;
         let handle = opening.create_handle(file, options.get_required_access()).await?;

@@ -28,7 +28,7 @@ fn calls_have_their_posix_effect() {
         assert!(client.list_xattrs(file.inode).await.unwrap().is_empty());
 
         let outer = client.resolve_path(b"a").await.unwrap();
-        assert_eq!(client.lookup_component(outer, b"b").await.unwrap().inode, inner);
+        assert_eq!(client.lookup_component(outer, b"b", |_| None).await.unwrap().inode, inner);
         assert_eq!(client.get_parent(inner).await, Ok(outer));
         rename_path(&client, "a/b", "c").await;
         assert_eq!(client.get_parent(inner).await, Ok(Inode::ROOT));

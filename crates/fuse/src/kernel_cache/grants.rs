@@ -15,13 +15,23 @@ pub(super) const RECALL_TIME: Duration = Duration::from_millis(500);
 const GENERATION_TIME: Duration = Duration::from_secs(1);
 /// Further names of a directory are left to expire when all of them are recalled.
 const MAX_LISTED_NAME_COUNT: usize = 64;
+/// The node id with which FUSE reports that a name does not exist.
+pub(crate) const ABSENT: Inode = Inode(0);
 
 /// A name in the kernel's cache.
 #[derive(Clone, PartialEq, Eq)]
 pub(crate) struct Dentry {
     pub location: Location,
     pub parent: Inode,
+    /// [`ABSENT`] for a negative dentry.
     pub inode: Inode,
+}
+
+impl Dentry {
+    /// The key of the parent whose recall ends all dentries like this one. An absent name rests on the listing.
+    pub(super) fn get_parent_key(&self) -> LeaseKey {
+        if self.inode == ABSENT { get_inode_key(self.parent).lease } else { get_access_key(self.parent).lease }
+    }
 }
 
 #[derive(Clone)]
@@ -70,7 +80,7 @@ pub(super) struct Names {
 #[derive(Default)]
 struct Generation {
     grants: HashMap<LeaseKey, Grant>,
-    /// By the access key of their directory.
+    /// By their [parent key](Dentry::get_parent_key).
     names: HashMap<LeaseKey, Names>,
     /// By the owner key of an inode: the key of its latest dentry, and the threads that [`Grants::mark_source`] has marked.
     dentry_keys: HashMap<LeaseKey, (LeaseKey, Vec<u32>)>,
@@ -142,8 +152,14 @@ impl Grants {
         (get_owner_key(dentry.inode).lease == owner_key).then_some((key, dentry, end_time))
     }
 
-    pub fn find_names(&self, access_key: LeaseKey) -> Option<&Names> {
-        self.generations.iter().find_map(|generation| generation.names.get(&access_key))
+    pub fn find_names(&self, parent_key: LeaseKey) -> Option<&Names> {
+        self.generations.iter().find_map(|generation| generation.names.get(&parent_key))
+    }
+
+    /// Whether a further name under `parent_key` would be listed.
+    pub fn can_list_name(&self, parent_key: LeaseKey, now: Duration) -> bool {
+        let listed = self.find_names(parent_key).into_iter().flat_map(|names| &names.listed);
+        listed.filter(|&&(_, end_time)| end_time > now).count() < MAX_LISTED_NAME_COUNT
     }
 
     /// Returns `true` once for each `thread_id` and each grant of a dentry of `inode`.
@@ -155,14 +171,16 @@ impl Grants {
 
     /// Returns the key of `dentry`.
     pub fn insert_dentry(&mut self, dentry: Dentry, end_time: Duration, recipient: Recipient) -> LeaseKey {
-        let (key, directory, node) =
-            (get_name_key(dentry.parent, &dentry.location.1).lease, dentry.parent, dentry.location.0);
-        self.generations[0].dentry_keys.insert(get_owner_key(dentry.inode).lease, (key, Vec::new()));
+        let (key, parent_key, node) =
+            (get_name_key(dentry.parent, &dentry.location.1).lease, dentry.get_parent_key(), dentry.location.0);
+        if dentry.inode != ABSENT {
+            self.generations[0].dentry_keys.insert(get_owner_key(dentry.inode).lease, (key, Vec::new()));
+        }
         let end_time = self.insert_grant(key, Subject::Dentry(dentry), end_time, recipient);
 
-        let (access_key, [current, older @ ..]) = (get_access_key(directory).lease, &mut self.generations);
-        let names = current.names.entry(access_key).or_insert_with(|| {
-            older.iter_mut().find_map(|generation| generation.names.remove(&access_key)).unwrap_or_default()
+        let [current, older @ ..] = &mut self.generations;
+        let names = current.names.entry(parent_key).or_insert_with(|| {
+            older.iter_mut().find_map(|generation| generation.names.remove(&parent_key)).unwrap_or_default()
         });
         names.listed.retain(|&mut (other, end_time)| other != key && end_time > recipient.reply_time);
         if names.listed.len() < MAX_LISTED_NAME_COUNT {

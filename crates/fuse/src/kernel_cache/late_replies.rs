@@ -9,7 +9,7 @@ use std::io;
 use std::rc::{Rc, Weak};
 use std::time::Duration;
 
-use pandofs_client::{LeaseKey, get_access_key, get_inode_key, get_name_key, get_owner_key};
+use pandofs_client::{LeaseKey, get_inode_key, get_name_key, get_owner_key};
 use pandofs_runtime::HashMap;
 use smallvec::SmallVec;
 use tokio::sync::oneshot;
@@ -139,10 +139,10 @@ impl KernelCache {
                 }
                 Subject::Dentry(dentry) => {
                     let Dentry { parent, inode, location: (_, name) } = &dentry;
-                    let keys = [get_name_key(*parent, name), get_access_key(*parent), get_owner_key(*inode)];
+                    let keys = [get_name_key(*parent, name), get_owner_key(*inode)];
                     let keys = keys.into_iter().chain(absent_inode.take().map(get_inode_key));
                     self.late_replies.names.borrow_mut().push(LateName {
-                        keys: keys.map(|key| key.lease).collect(),
+                        keys: keys.map(|key| key.lease).chain([dentry.get_parent_key()]).collect(),
                         dentry,
                         reply: Rc::downgrade(reply.late_names.get_or_insert_default()),
                         end_time: None,
@@ -155,11 +155,11 @@ impl KernelCache {
 
     /// Returns whether the kernel can still use `name`.
     fn check_late_name(self: &Rc<Self>, name: &mut LateName) -> bool {
-        let (now, Dentry { parent, inode, location }) = (self.get_time(), &name.dentry);
+        let now = self.get_time();
         if name.reply.strong_count() == 0 && now >= *name.end_time.get_or_insert(now + MAX_TIMEOUT + TIMEOUT_MARGIN) {
             return false;
         }
-        if self.client.get_entry_lease(*parent, &location.1, *inode) < TIMEOUT_MARGIN {
+        if self.get_dentry_lease(&name.dentry) < TIMEOUT_MARGIN {
             self.block_name(name);
         }
         true

@@ -4,9 +4,10 @@
 //! even if this process is stopped. While it runs, it [`recalls`] them at once.
 //!
 //! The kernel uses the owner of an inode without regard to the timeout of its attributes, and learns a new one from the
-//! next lookup. So a name is cached only under a lease on that owner too. No absent name is cached: that would take a
-//! notification for each name of a directory when the directory's lease is recalled.
+//! next lookup. So a name is cached only under a lease on that owner too. An [absent name](absent_names) is cached under
+//! the lease on the listing of its directory.
 
+mod absent_names;
 mod grants;
 mod late_replies;
 mod node_ring;
@@ -27,7 +28,8 @@ use pandofs_runtime::{HashMap, LocalBoxFuture, SharedRuntime};
 use smallvec::SmallVec;
 use tokio::sync::{Notify, oneshot};
 
-pub(crate) use self::grants::Dentry;
+use self::absent_names::RecentAbsences;
+pub(crate) use self::grants::{ABSENT, Dentry};
 use self::grants::{Grants, Recipient, Subject};
 use self::late_replies::LateReplies;
 pub(crate) use self::permits::NotificationKind;
@@ -52,6 +54,7 @@ pub(crate) struct KernelCache {
     notification_permits: Rc<NotificationPermits>,
     grants: RefCell<Grants>,
     late_replies: LateReplies,
+    recent_absences: RecentAbsences,
     /// When the last request ended.
     last_reply_time: Cell<Duration>,
     /// The number of requests on each directory node.
@@ -106,6 +109,7 @@ impl KernelCache {
             notification_permits: Rc::new(NotificationPermits::new()),
             grants: RefCell::default(),
             late_replies: LateReplies::default(),
+            recent_absences: RecentAbsences::default(),
             last_reply_time: Cell::default(),
             request_counts: RefCell::default(),
             directory_released: Notify::new(),
@@ -130,6 +134,9 @@ impl KernelCache {
     /// Returns the timeout for `dentry`, on which the client has `lease`, in a reply to `thread_id`.
     pub fn grant_dentry(self: &Rc<Self>, dentry: Dentry, lease: Duration, thread_id: u32) -> Duration {
         let (timeout, now) = (compute_timeout(lease, thread_id), self.get_time());
+        if dentry.inode != ABSENT {
+            self.forget_absence(dentry.parent, &dentry.location);
+        }
         if timeout.is_zero() || self.is_contended(dentry.location.0, now) || self.has_rival(&dentry, now) {
             return Duration::ZERO;
         }

@@ -22,7 +22,7 @@ use pandofs_client::{Inode, LeaseKey, get_inode_key, is_directory_inode};
 use pandofs_runtime::LocalBoxFuture;
 use tokio::sync::watch;
 
-use super::grants::{Dentry, Names, RECALL_TIME, Subject};
+use super::grants::{ABSENT, Dentry, Names, RECALL_TIME, Subject};
 use super::{KernelCache, NotificationKind, TIMEOUT_MARGIN, decrement_count};
 use crate::credentials::{list_fields, read_process_file};
 use crate::nodes::NodeId;
@@ -65,8 +65,9 @@ impl KernelCache {
         match subject {
             Some((Subject::Dentry(_), _)) => name_keys.push((key, Reason::NameChange)),
             Some((Subject::Attributes(inode), end_time)) => recalls.extend(self.recall_attributes(inode, end_time)),
-            None => self.recall_names(key),
+            None => {}
         }
+        self.recall_names(key);
         for (parent, completion) in name_keys.into_iter().filter_map(|(key, reason)| self.recall_dentry(key, reason)) {
             let cache = self.clone();
             recalls.push(Box::pin(async move {
@@ -79,9 +80,9 @@ impl KernelCache {
         (!recalls.is_empty()).then(|| Box::pin(async move { drop(join_all(recalls).await) }) as _)
     }
 
-    /// Makes the kernel look up all names of the directory with `access_key` again before it uses them.
-    pub fn recall_names(self: &Rc<Self>, access_key: LeaseKey) {
-        let Some(Names { listed, unlisted }) = self.grants.borrow().find_names(access_key).cloned() else { return };
+    /// Makes the kernel look up all names with [`parent_key`](Dentry::get_parent_key) again before it uses them.
+    pub fn recall_names(self: &Rc<Self>, parent_key: LeaseKey) {
+        let Some(Names { listed, unlisted }) = self.grants.borrow().find_names(parent_key).cloned() else { return };
         let now = self.get_time();
         for (node, end_time) in unlisted.into_iter().filter(|&(_, end_time)| end_time > now) {
             self.raise_barrier(node, self.sleep_until(end_time));
@@ -179,6 +180,7 @@ impl KernelCache {
         let can_expire = self.notifications.can_expire_dentries;
         while self.get_time() < end_time + RECALL_TIME {
             let must_stay = is_directory_inode(dentry.inode)
+                || dentry.inode == ABSENT
                 || reason == Reason::Revalidation && self.client.is_file_open(dentry.inode);
             if self.is_busy(dentry.location.0) {
                 let _ = self.runtime.run_with_timeout(RECALL_TIME, self.directory_released.notified()).await;

@@ -51,8 +51,9 @@ impl MountState {
 }
 
 impl Context {
+    /// The kernel does not learn of its changes from a reply, so they are recalled.
     pub(crate) fn get_admin_client(&self) -> AdminClient {
-        AdminClient::new(&self.client)
+        AdminClient::new(&self.client.with_own_recalls())
     }
 
     pub(super) async fn fetch_snapshots(&self) -> Result<Vec<Snapshot>, Error> {

@@ -3,9 +3,11 @@
 //! Each value is read in the same step in which its key is granted, so any later change recalls it.
 
 use bytes::Bytes;
-use pandofs_crdt::{FileKind, Location, is_plain_name};
+use pandofs_crdt::{FileKind, Location, Union, is_plain_name};
 use pandofs_protocol::cache::{CacheKey, LeasedValue, get_access_key, get_inode_key, get_name_key};
-use pandofs_protocol::{AccessMask, Attributes, Call, Inode, NameHash, RemovedLink, Rename, Reply, is_directory_inode};
+use pandofs_protocol::{
+    AccessMask, Attributes, Call, Inode, NameHash, Ownership, RemovedLink, Rename, Reply, is_directory_inode,
+};
 use pandofs_store::{GrantPolicy, Interrupt, SessionId};
 
 use super::point::PointReader;
@@ -23,7 +25,7 @@ impl LeaseReader<'_, '_> {
     pub fn lease_values(mut self, call: &Call) -> Result<Vec<LeasedValue>, Interrupt> {
         match call {
             Call::Lookup { parent, name } => self.lease_names(*parent, std::slice::from_ref(name), true)?,
-            Call::LeaseNames { parent, names } => self.lease_names(*parent, names, false)?,
+            Call::LeaseNames { parent, names, with_content } => self.lease_names(*parent, names, *with_content)?,
             Call::GetAttributes { inode, .. } | Call::CheckAccess { inode, .. } | Call::Open { inode, .. } => {
                 self.lease_inode(*inode, true)?
             }
@@ -55,17 +57,26 @@ impl LeaseReader<'_, '_> {
         self.reader.view.grant_lease(self.session, key.lease, GrantPolicy::UnlessContended)
     }
 
-    fn lease_names(&mut self, parent: Inode, names: &[Bytes], with_content: bool) -> Result<(), Interrupt> {
-        if !self.grant_key(get_access_key(parent)) {
-            return Ok(());
+    /// Leases what a path walk needs of `directory`. Returns its ownership, and whether it is split.
+    fn lease_access(&mut self, directory: Inode) -> Result<Option<(Ownership, bool)>, Interrupt> {
+        if !self.grant_key(get_access_key(directory)) {
+            return Ok(None);
         }
-        let (header, shards, shard) = (self.reader.read_header(parent)?, self.reader.state.shards, self.reader.shard);
+        let header = self.reader.read_header(directory)?;
         let (ownership, is_split) = (header.get_ownership(), header.is_split);
-        if !header.is_visible() || self.user.check_access(ownership, FileKind::Directory, AccessMask::EXECUTE).is_err()
-        {
+        let representative = self.reader.get_union(directory).as_deref().map(Union::get_representative);
+        let value = LeasedValue::Access { directory, ownership, representative, is_split };
+        self.values.extend(header.is_visible().then_some(value));
+        Ok(header.is_visible().then_some((ownership, is_split)))
+    }
+
+    fn lease_names(&mut self, parent: Inode, names: &[Bytes], with_content: bool) -> Result<(), Interrupt> {
+        let Some((ownership, is_split)) = self.lease_access(parent)? else { return Ok(()) };
+        if self.user.check_access(ownership, FileKind::Directory, AccessMask::EXECUTE).is_err() {
+            self.values.pop();
             return Ok(());
         }
-        self.values.push(LeasedValue::Access { directory: parent, ownership, is_split });
+        let (shards, shard) = (self.reader.state.shards, self.reader.shard);
         // In a union, each name with a conflict suffix can cost a read of its whole name group, so a batch omits those.
         let is_union_batch = names.len() > 1 && self.reader.get_union(parent).is_some();
         for name in names.iter().filter(|name| !is_union_batch || is_plain_name(name)) {
@@ -87,6 +98,8 @@ impl LeaseReader<'_, '_> {
         if state.shards.get_home_shard(inode) != shard {
             return Ok(());
         } else if is_directory_inode(inode) {
+            // The kernel caches the name of a directory only under its access key.
+            self.lease_access(inode)?;
             // The kernel checks a directory's attributes before and after each lookup in it.
             let is_split = state.is_split(shard, inode);
             let policy = if is_split { GrantPolicy::UnlessContended } else { GrantPolicy::EvenIfContended };

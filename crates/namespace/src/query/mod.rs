@@ -117,7 +117,11 @@ impl NamespaceService {
                     &response,
                     Response::Reply(Reply::Page(DirectoryPage { next_cursor: None, partitions: None, .. }))
                 );
-                (response, Vec::from_iter((is_granted && is_whole).then_some(LeasedValue::Listing { directory })))
+                let mut values = Vec::from_iter((is_granted && is_whole).then_some(LeasedValue::Listing { directory }));
+                if !values.is_empty() {
+                    values.extend(self.lease_file(shard, user, directory, session));
+                }
+                (response, values)
             }
             Call::GetAttributes { inode, combine_partitions: true } if self.state.is_split(shard, inode) => {
                 return self.serve_query(shard, user, call).await;
@@ -156,7 +160,7 @@ impl NamespaceService {
         })
     }
 
-    /// The lease on the current state of the file `inode`, if it can be had without waiting.
+    /// The lease on the current state of `inode`, if it can be had without waiting.
     pub fn lease_file(&self, shard: ShardId, user: &User, inode: Inode, session: SessionId) -> Vec<LeasedValue> {
         let values = self.store.reads.read_under_lease(shard, session, |view| {
             let reader = PointReader { view, state: &self.state, shard };

@@ -85,7 +85,7 @@ fn queries_return_bounded_parts_of_a_large_name_group() {
         let names = Vec::from_iter(p.list_directory(directory).await.unwrap().into_iter().map(|entry| entry.name));
         assert_eq!([names.len(), BTreeSet::from_iter(&names).len()], [2 * FILE_COUNT; 2]);
         assert_eq!(p.list_conflicts().await.len(), FILE_COUNT);
-        let values = p.lease_values(Call::LeaseNames { parent: directory, names }).await;
+        let values = p.lease_values(Call::LeaseNames { parent: directory, names, with_content: false }).await;
         assert_eq!(values.iter().filter(|value| matches!(value, LeasedValue::Name { .. })).count(), FILE_COUNT);
     });
 }

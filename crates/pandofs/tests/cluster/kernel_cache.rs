@@ -7,6 +7,7 @@ use std::path::Path;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::thread;
 
+use crate::harness::run_script;
 use crate::mount::start_two_mounts;
 
 /// The mode, size and content at `path`.
@@ -73,5 +74,59 @@ fn the_old_name_of_a_directory_is_gone_when_its_rename_returns_while_its_parent_
             [was_found, is_renamed, !has_old_name, has_new_name]
         });
         assert_eq!(results, [true; 4], "round {round}");
+    }
+}
+
+/// The walks before each `stat` are answered without the directory's times.
+#[test]
+fn stat_of_a_directory_shows_each_change_while_walks_pass_through_it() {
+    let (_cluster, [first, second]) = start_two_mounts();
+    fs::create_dir_all(first.join("top/changing/child")).unwrap();
+    let (written, read) = (first.join("top/changing"), second.join("top/changing"));
+    let descriptor = fs::File::open(&read).unwrap();
+    let describe = |metadata: fs::Metadata| (metadata.modified().unwrap(), metadata.ctime_nsec(), metadata.nlink());
+    for round in 0..200 {
+        fs::create_dir(written.join(round.to_string())).unwrap();
+        let expected = describe(written.metadata().unwrap());
+        assert!(read.join("child").exists());
+        let metadata = match round % 4 {
+            0 => read.metadata(),
+            1 => read.join(".").metadata(),
+            2 => read.join("child/..").metadata(),
+            _ => descriptor.metadata(),
+        };
+        assert_eq!(describe(metadata.unwrap()), expected, "round {round}");
+    }
+}
+
+#[test]
+fn a_name_that_was_absent_is_found_when_its_creation_returns() {
+    let (_cluster, [first, second]) = start_two_mounts();
+    let creations: [fn(&Path); 5] = [
+        |directory| fs::write(directory.join("new"), "").unwrap(),
+        |directory| fs::create_dir(directory.join("new")).unwrap(),
+        |directory| fs::rename(directory.join("old"), directory.join("new")).unwrap(),
+        |directory| fs::hard_link(directory.join("old"), directory.join("new")).unwrap(),
+        |directory| drop(run_script(directory, "pandofs clone tree new")),
+    ];
+    for (round, create) in creations.iter().cycle().take(4 * creations.len()).enumerate() {
+        let [first, second] = [&first, &second].map(|root| root.join(round.to_string()));
+        fs::create_dir_all(second.join("tree")).and(fs::write(second.join("old"), "")).unwrap();
+        let is_stopped = AtomicBool::new(false);
+        let is_found = thread::scope(|scope| {
+            let look_up_names = || ["a", "b", "c", "d", "e", "new"].map(|name| second.join(name).exists());
+            assert!((0..50).all(|_| look_up_names() == [false; 6]));
+            // It renews the negative dentry until the change.
+            scope.spawn(|| {
+                (0..)
+                    .take_while(|_| !is_stopped.load(Ordering::Relaxed))
+                    .for_each(|_: u64| _ = second.join("new").exists())
+            });
+            create(if round % 2 == 0 { &first } else { &second });
+            let is_found = second.join("new").exists();
+            is_stopped.store(true, Ordering::Relaxed);
+            is_found
+        });
+        assert!(is_found, "round {round}");
     }
 }

@@ -28,4 +28,5 @@ mod tool_counts;
 mod united_directories;
 mod usage;
 mod user_commands;
+mod walk_counts;
 mod web_page;

@@ -13,15 +13,20 @@ const DURABLE_CALLS: [&str; 7] = ["Create", "CommitFiles", "SetAttributes", "Ren
 const RENEWING_REQUESTS: [&str; 2] = ["lookup", "getattr"];
 
 /// A mount at `mnt` that logs each request and call, beside a directory `tree` of small files.
-struct TracedMount(TestCluster);
+pub struct TracedMount(pub TestCluster);
 
 /// By the name of a request, in lower case, or of a call.
 #[derive(Debug)]
-struct Counts(BTreeMap<String, usize>);
+pub struct Counts(BTreeMap<String, usize>);
 
 impl TracedMount {
     fn start() -> Self {
-        let cluster = TestCluster::start("--sites 1 --shards 1 --mounts 0");
+        Self::start_with_options("--shards 1 --mounts 0")
+    }
+
+    /// `options` are those of `dev up`.
+    pub fn start_with_options(options: &str) -> Self {
+        let cluster = TestCluster::start(&format!("--sites 1 {options}"));
         let script = format!(
             "mkdir mnt tree; for index in $(seq {FILE_COUNT}); do echo $index >tree/$index; done; tar -cf tree.tar tree
             PANDOFS_LOG=pandofs_fuse=trace,pandofs_client=trace pandofs mount --cluster . --site austin --log-file trace.log mnt"
@@ -30,7 +35,7 @@ impl TracedMount {
         Self(cluster)
     }
 
-    fn count_messages(&self, script: &str) -> Counts {
+    pub fn count_messages(&self, script: &str) -> Counts {
         let read_log = || fs::read_to_string(self.0.get_directory().join("trace.log")).unwrap();
         let (earlier_length, mut counts) = (read_log().len(), BTreeMap::new());
         run_script(&self.0.get_directory(), script);
@@ -55,6 +60,12 @@ impl Drop for TracedMount {
 }
 
 impl Counts {
+    #[track_caller]
+    pub fn assert_sum_below(&self, names: &[&str], limit: usize) {
+        let sum: usize = names.iter().filter_map(|&name| self.0.get(name)).sum();
+        assert!(sum < limit, "the sum of {names:?} is {sum}, expected less than {limit}: {self:?}");
+    }
+
     /// The count for one file, rounded to ignore the directory and periodic calls.
     fn sum_per_file(&self, is_counted: impl Fn(&str) -> bool) -> usize {
         let total: usize = self.0.iter().filter(|(name, _)| is_counted(name)).map(|(_, count)| count).sum();

@@ -29,8 +29,14 @@ pass on, a witness has.
   between the two, still fails. `restart_during_long_partition` passes.
 - After a partition of over 30 s, a site's first batch waits for one commit and a round trip to a witness.
 
+## A wrong first version
+
+It asked only the witnesses that were still active. A model tester let the marker reach one witness, retired that one, and restored the site, which the other witness then verified
+(`retired_witness_hides_restore`). The row now lists the sites that were retired when it was written, and counts for nothing after a further retirement. A verified shard writes it again.
+
 ## Limits of the argument
 
 - A witness counts only if it has verified its own history, because two sites that are restored together have both lost the marker. So two sites that restart during one partition both wait.
 - A witness that is restored from the same backup, and then verified by the suspended site or by `site resume`, can have lost the marker unnoticed.
+- `site resume` ends a suspension without a witness, so a backup from within that suspension is no longer detected without the suspended site.
 - Retiring all witnesses ends a suspension without one. A retired site that still runs can then vouch for a backup from before its retirement.

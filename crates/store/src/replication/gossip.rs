@@ -86,6 +86,7 @@ impl Gossip {
             (self.get_position(site), Contacts { waived_through: self.waived_through, ..Contacts::default() });
         for (peer, position) in self.iterate_positions().filter(|&(peer, _)| peer != site) {
             if own.retirements.get(peer).is_some() {
+                contacts.retired.push(peer);
                 continue;
             }
             contacts.positions.push((peer, position.received.get(site)));

@@ -26,7 +26,7 @@ use crate::{StoreError, VersionVector, Write};
 
 const CHECK_INTERVAL: Duration = Duration::from_millis(50);
 
-/// What the topology leader knows of the active peers.
+/// What the topology leader knows of its peers.
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub(crate) struct Contacts {
     /// Those with which it has just exchanged reports.
@@ -35,6 +35,7 @@ pub(crate) struct Contacts {
     pub absent: Vec<SiteId>,
     /// For each active peer, how far it has received the log of this site.
     pub positions: Vec<(SiteId, u64)>,
+    pub retired: Vec<SiteId>,
     /// An administrator has waived the witnesses of the markers up to this timestamp.
     pub waived_through: u64,
 }
@@ -43,13 +44,15 @@ pub(crate) struct Contacts {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Suspension {
     pub sites: Vec<SiteId>,
+    /// The sites that were retired already, and so are no witnesses.
+    retired_sites: Vec<SiteId>,
     /// The timestamp of the marker.
     marker: Option<u64>,
 }
 
 #[derive(Debug, PartialEq, Eq)]
 enum Change {
-    Suspend(Vec<SiteId>),
+    Suspend(Suspension),
     PublishMarker,
     End,
 }
@@ -60,8 +63,13 @@ impl Suspension {
     }
 
     /// The sites that have nothing of the shard's log that its witnesses and this state lack.
-    pub fn list_excluded_sites(&self) -> Vec<SiteId> {
-        if self.marker.is_none() { self.sites.clone() } else { Vec::new() }
+    ///
+    /// There are none once a witness is retired, because that one can have been the only holder of the marker.
+    pub fn list_excluded_sites(&self, mut peers: impl Iterator<Item = SiteId>, active_peers: &[SiteId]) -> Vec<SiteId> {
+        let has_witness = active_peers.iter().any(|peer| !self.sites.contains(peer));
+        let has_all_witnesses = peers
+            .all(|peer| [active_peers, &self.sites, &self.retired_sites].iter().any(|sites| sites.contains(&peer)));
+        if self.marker.is_none() && has_witness && has_all_witnesses { self.sites.clone() } else { Vec::new() }
     }
 
     fn iterate_witnesses(&self, contacts: &Contacts) -> impl Iterator<Item = (SiteId, u64)> {
@@ -86,7 +94,9 @@ impl Suspension {
         }
         let added = Vec::from_iter(contacts.absent.iter().copied().filter(|site| !self.sites.contains(site)));
         // A present site remains as a witness.
-        (!added.is_empty() && !contacts.present.is_empty()).then(|| Change::Suspend([&*self.sites, &added].concat()))
+        let next =
+            Self { sites: [&*self.sites, &added].concat(), retired_sites: contacts.retired.clone(), marker: None };
+        (next != *self && !next.sites.is_empty() && !contacts.present.is_empty()).then_some(Change::Suspend(next))
     }
 }
 
@@ -113,10 +123,10 @@ async fn store_change(leader: &Leader, manager: &TransactionManager, change: Cha
     let create_effects = |timestamp| {
         let (mut effects, mut suspension) = (Effects::default(), leader.streams.suspension.borrow_mut());
         let write = match change {
-            Change::Suspend(sites) => {
+            Change::Suspend(next) => {
                 probe!("store.stream_suspended");
                 // The streams stop before the proposal, so that the state with this row has all that they have sent.
-                suspension.sites = sites;
+                *suspension = next;
                 Write::Put { key: SUSPENSION_KEY.to_vec().into(), value: encode(&*suspension) }
             }
             Change::PublishMarker => {
@@ -149,7 +159,7 @@ mod tests {
 
     #[test]
     fn only_a_witness_confirms_the_marker() {
-        let suspension = Suspension { sites: vec![SUSPENDED], marker: Some(10) };
+        let suspension = Suspension { sites: vec![SUSPENDED], marker: Some(10), ..Suspension::default() };
         let choose_change = |positions: &[_]| {
             suspension.choose_change(&Contacts { positions: positions.to_vec(), ..Contacts::default() })
         };

@@ -30,6 +30,7 @@ use serde::{Deserialize, Serialize};
 use super::Replication;
 use super::continuity::{Continuity, StreamPosition, check_continuity};
 use super::stream::PeerRequest;
+use super::suspension::Suspension;
 use crate::StoreError;
 use crate::shard::command::Command;
 use crate::shard::leader::Leader;
@@ -83,8 +84,7 @@ struct Reply {
     map_version: u64,
     /// Whether the site that has `position` knows that it has lost no history.
     is_verified: bool,
-    /// See [`super::suspension::Suspension::list_excluded_sites`].
-    excluded_sites: Vec<SiteId>,
+    suspension: Suspension,
 }
 
 #[derive(Default)]
@@ -250,8 +250,7 @@ impl Replication {
             evidence.borrow_mut().known_sites.extend(known_sites.into_iter().chain([peer]));
             let request = Request::Compare { peer, position, map_version };
             let reply: Reply = router.call_leader(site, shard, Service::History, &request, CALL_TIMEOUT).await?;
-            let has_witness = peers.iter().any(|peer| !reply.excluded_sites.contains(peer));
-            let excluded_sites = if has_witness { reply.excluded_sites } else { Vec::new() };
+            let excluded_sites = reply.suspension.list_excluded_sites(self.shards.list_peer_sites(), peers);
             // A witness that can have been restored too can have lost a marker.
             if reply.is_confirmed { Ok(is_verified.then_some(excluded_sites)) } else { Err(StoreError::SiteRefused) }
         };
@@ -317,8 +316,8 @@ impl Replication {
                 let leader = get_leader()?;
                 let is_confirmed = self.compare_map(&leader, map_version).await.map_err(|_| RouteError::NoReply)?
                     && self.compare_position(&leader, peer, position).await.map_err(|_| RouteError::NoReply)?;
-                let excluded_sites = leader.streams.suspension.borrow().list_excluded_sites();
-                return Ok(Reply { is_confirmed, excluded_sites, ..Reply::default() });
+                let suspension = leader.streams.suspension.borrow().clone();
+                return Ok(Reply { is_confirmed, suspension, ..Reply::default() });
             }
             _ => return Err(RouteError::Rejected),
         };
@@ -336,8 +335,8 @@ impl Replication {
         };
         let site_count = self.shards.router.layout.sites.len();
         let map_version = self.shards.router.membership.get_map(origin).version;
-        let (known_sites, is_verified) =
-            (self.list_known_sites(&leader), leader.streams.directive.borrow().is_verified);
+        let (known_sites, directive) = (self.list_known_sites(&leader), leader.streams.directive.borrow());
+        let is_verified = directive.is_verified && !directive.is_refused;
         Ok(Reply { is_confirmed, position, known_sites, site_count, map_version, is_verified, ..Reply::default() })
     }
 

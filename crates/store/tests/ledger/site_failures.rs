@@ -447,6 +447,38 @@ fn a_site_that_is_restored_from_a_suspension_that_has_ended_sends_nothing() {
 }
 
 #[test]
+fn a_suspension_counts_after_the_retirement_of_a_witness_only_if_it_was_renewed() {
+    for (seed, is_restored) in [(0, true), (1, false)] {
+        Simulation::run(seed, async |simulation| {
+            let cluster = Cluster::start(simulation, 3).add_site();
+            let ([sender, remaining, suspended], lost, administrator) = (SITES, SiteId(3), &cluster.administrator);
+            simulation.sleep(5 * SECOND).await;
+            import_site(administrator, lost, remaining, &|_| {}).await.unwrap();
+            simulation.sleep(5 * SECOND).await;
+            simulation.partition_sites(&[&[sender, remaining, lost], &[suspended]]);
+            simulation.sleep(35 * SECOND).await;
+            let (backup, client) = (cluster.back_up_site(sender), Client::new(&cluster, 0));
+            if is_restored {
+                replace_partition(simulation, &[&[sender, lost, suspended], &[remaining]]);
+                client.transfer_amount().await;
+                wait_for_replication(administrator, &[sender], &[suspended], 10 * SECOND).await.unwrap();
+                cluster.restore_nodes(backup);
+            }
+            replace_partition(simulation, &[&[sender, remaining], &[lost], &[suspended]]);
+            let _ = retire_sites(administrator, &[lost], 10 * SECOND).await;
+            simulation.sleep(5 * SECOND).await;
+            if !is_restored {
+                restart_site(&cluster, sender);
+            }
+            client.transfer_amount().await;
+            simulation.sleep(20 * SECOND).await;
+            let count = Client::new(&cluster, 1).read_counter(Counter::Transfers(0)).await;
+            assert_eq!(count, i64::from(!is_restored));
+        });
+    }
+}
+
+#[test]
 fn a_suspension_ends_once_a_witness_is_reached_retired_or_waived() {
     for (seed, remedy) in (0..).zip(["reach", "retire", "accept"]) {
         Simulation::run(seed, async |simulation| {

@@ -10,7 +10,7 @@ use pandofs_runtime::SharedRuntime;
 use pandofs_types::ShardId;
 use tokio::sync::oneshot;
 
-use crate::sealed::LowerRows;
+use crate::sealed::{LowerRows, Sealed};
 use crate::table::{Context, FrozenTable};
 use crate::{Engine, Table, TableChanges};
 
@@ -19,6 +19,8 @@ pub struct Database {
     context: Rc<Context>,
     tables: RefCell<BTreeMap<ShardId, Table>>,
     is_writing_checkpoint: Cell<bool>,
+    /// Whether the last checkpoint has included an installed run.
+    has_deferred_compaction: Cell<bool>,
 }
 
 impl Database {
@@ -32,7 +34,8 @@ impl Database {
             has_deep_table: Cell::new(false),
             key_buffer: RefCell::default(),
         });
-        Rc::new(Self { context, tables: RefCell::default(), is_writing_checkpoint: Cell::new(false) })
+        let (tables, is_writing_checkpoint, has_deferred_compaction) = Default::default();
+        Rc::new(Self { context, tables, is_writing_checkpoint, has_deferred_compaction })
     }
 
     pub fn get_table(&self, shard: ShardId) -> Table {
@@ -55,6 +58,11 @@ impl Database {
         self.context.has_history_garbage.get()
     }
 
+    /// Whether the engine can be deferring compaction until a checkpoint without installed runs.
+    pub fn has_deferred_compaction(&self) -> bool {
+        self.has_deferred_compaction.get()
+    }
+
     /// Whether a table has so many sealed layers and runs that a checkpoint is due for the speed of its reads.
     pub fn has_deep_table(&self) -> bool {
         self.context.has_deep_table.get()
@@ -72,7 +80,10 @@ impl Database {
         self.context.has_history_garbage.set(false);
         self.context.has_deep_table.set(false);
         let engine = self.context.engine.clone();
-        let write = self.context.runtime.run_blocking(move || write_layers(&*engine, &tables));
+        let has_runs = tables.iter().flat_map(|table| &table.sealed).any(|sealed| matches!(sealed, Sealed::Run(_)));
+        let is_needed = self.has_deferred_compaction.replace(has_runs) || !tables.is_empty();
+        let write = move || if is_needed { write_layers(&*engine, &tables) } else { Ok(()) };
+        let write = self.context.runtime.run_blocking(write);
 
         let database = self.clone();
         let (sender, receiver) = oneshot::channel();
@@ -103,8 +114,5 @@ fn write_layers(engine: &dyn Engine, layers: &[FrozenTable]) -> io::Result<()> {
             .drain(..parts.iter().rposition(|part| part.as_layer().is_some_and(|layer| layer.is_cleared)).unwrap_or(0));
         TableChanges { shard, discarded, parts }
     });
-    match tables.collect::<Vec<_>>().as_slice() {
-        [] => Ok(()),
-        tables => engine.write_checkpoint(tables),
-    }
+    engine.write_checkpoint(&Vec::from_iter(tables))
 }

@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 
 use pandofs_runtime_host::HostDisk;
 use pandofs_storage::testing::{TestRuntime, check_against_model};
-use pandofs_storage::{Database, Engine, EngineReader, KeyRange, LOG_TAG, LsmEngine, LsmOptions, ScanLimit};
+use pandofs_storage::{Database, Engine, EngineReader, HistoryTags, KeyRange, LOG_TAG, LsmEngine, LsmOptions, PreparedRun, ScanLimit, WriteId, WriteKind};
 use pandofs_types::ShardId;
 use tempfile::tempdir;
 
@@ -213,6 +213,25 @@ fn log_rows_are_rewritten_only_if_they_pile_up() {
     append_rows(20..60);
     assert!(list_run_files(directory.path()).len() < 24);
     assert!(table.scan(&KeyRange::all(), ScanLimit::UNLIMITED).iter().map(|(_, value)| value[0]).eq(15..60));
+}
+
+#[test]
+fn compaction_is_deferred_while_checkpoints_have_installed_runs() {
+    let (directory, runtime) = (tempdir().unwrap(), TestRuntime::new());
+    let options = LsmOptions { uses_compaction_threads: false, ..LsmOptions::default() };
+    let engine = LsmEngine::open(HostDisk::open(directory.path()).unwrap(), &options).unwrap();
+    let database = Database::new(runtime.clone(), Arc::new(engine));
+    let install_run = |index: u8| {
+        let run = PreparedRun::build([(&[1, index][..], WriteKind::Insert, &b"value"[..])], HistoryTags::default());
+        database.get_table(ShardId(1)).install_run(&run, WriteId::default());
+        runtime.run_to_completion(database.write_checkpoint()).unwrap();
+        list_run_files(directory.path()).len()
+    };
+    assert_eq!(Vec::from_iter((0..25).map(install_run)), Vec::from_iter((1..16).chain(1..=10)));
+    assert!(database.has_deferred_compaction());
+    runtime.run_to_completion(database.write_checkpoint()).unwrap();
+    assert_eq!((list_run_files(directory.path()).len(), database.has_deferred_compaction()), (1, false));
+    assert_eq!(database.get_table(ShardId(1)).scan(&KeyRange::all(), ScanLimit::UNLIMITED).len(), 25);
 }
 
 #[test]

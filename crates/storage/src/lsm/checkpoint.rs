@@ -39,6 +39,15 @@ impl<'a, I: Iterator<Item = Change<'a>>> RowSource for LayerSource<'a, I> {
     }
 }
 
+/// The families that have an installed run in `table`.
+pub(crate) fn list_installed_families(table: &TableChanges) -> Vec<Family> {
+    let files = table.parts.iter().flat_map(|part| match part {
+        SealedChanges::Layer(_) => &[][..],
+        SealedChanges::Run(run) => &run.files,
+    });
+    files.map(|file| Family { shard: table.get_shard(), keys: file.family }).collect()
+}
+
 pub(crate) struct CheckpointWriter<'a> {
     pub directory: &'a Directory,
     pub history_combiner: Option<DeltaCombiner>,

@@ -164,3 +164,25 @@ fn the_name_of_a_missing_run_is_not_reused() {
     [INTACT, DAMAGED].into_iter().for_each(|shard| write_rows(engine.clone(), shard, 3));
     assert!(open_engine(&disk).get(INTACT, &[0; 4]).unwrap().is_some());
 }
+
+#[test]
+fn scan_reads_no_large_row_after_its_last_one() {
+    let (disk, runtime) = (SimulatedDisk::new(0), TestRuntime::new());
+    let engine = open_engine(&disk);
+    let database = Database::new(runtime.clone(), engine.clone());
+    // One run for each row. The third replaces the first.
+    for (key, byte) in [(1, 0), (3, 3), (1, 1), (2, 2)] {
+        database.get_table(DAMAGED).put([key], [byte; 5000]);
+        runtime.run_to_completion(database.write_checkpoint()).unwrap();
+    }
+    disk.corrupt_byte("1.run", 100).unwrap();
+    let scan_bytes = |row_count| {
+        let mut bytes = Vec::new();
+        let result = engine.scan(DAMAGED, &KeyRange::all(), &mut |_, value| {
+            bytes.extend(value.map(|value| value[0]));
+            if bytes.len() < row_count { ControlFlow::Continue(()) } else { ControlFlow::Break(()) }
+        });
+        result.ok().map(|()| bytes)
+    };
+    assert_eq!([2, 3].map(scan_bytes), [Some(vec![1, 2]), None]);
+}

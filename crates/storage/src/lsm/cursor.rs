@@ -142,6 +142,10 @@ pub(crate) struct MergeCursor<'a> {
     /// Ordered by `Cursor::precedes`. For a few runs, this is faster than a heap.
     #[allow(clippy::vec_box)]
     cursors: Vec<Box<Cursor<'a>>>,
+    /// The runs whose first row in `range` is large, each with that key and its age, in descending key order. Each run of an inbox
+    /// starts with such a row, and most scans end before it.
+    unopened: Vec<(Vec<u8>, usize, &'a Run)>,
+    range: &'a KeyRange,
     end: Option<(KeyHead, &'a [u8])>,
     /// The first this many cursors have the current key. It is 0 at the end.
     current_count: usize,
@@ -150,16 +154,24 @@ pub(crate) struct MergeCursor<'a> {
 impl<'a> MergeCursor<'a> {
     /// `runs` are newest first.
     pub fn open<'b: 'a>(runs: impl Iterator<Item = &'b Run>, range: &'a KeyRange) -> io::Result<Self> {
-        let mut cursors = Vec::new();
+        let end = range.end.as_deref().map(|end| (KeyHead::new(end), end));
+        let mut result = Self { cursors: Vec::new(), unopened: Vec::new(), range, end, current_count: 0 };
         for (age, run) in runs.enumerate() {
-            if let Some(cursor) = Cursor::open(run, age, range)? {
-                cursors.insert(0, cursor);
-                sift_cursor(&mut cursors);
+            match run.history_view.is_none().then(|| run.summary.index.find_large_row(&range.start)).flatten() {
+                Some(key) => result.unopened.extend(range.ends_after(&key).then_some((key, age, run))),
+                None => result.open_run(run, age)?,
             }
         }
-        let mut result =
-            Self { cursors, end: range.end.as_deref().map(|end| (KeyHead::new(end), end)), current_count: 0 };
+        result.unopened.sort_by(|left, right| right.0.cmp(&left.0));
         result.advance().map(|()| result)
+    }
+
+    fn open_run(&mut self, run: &'a Run, age: usize) -> io::Result<()> {
+        if let Some(cursor) = Cursor::open(run, age, self.range)? {
+            self.cursors.insert(0, cursor);
+            sift_cursor(&mut self.cursors);
+        }
+        Ok(())
     }
 
     #[inline]
@@ -180,6 +192,11 @@ impl<'a> MergeCursor<'a> {
             } else {
                 self.cursors.remove(index);
             }
+        }
+        while let Some((_, age, run)) =
+            self.unopened.pop_if(|(key, ..)| self.cursors.first().is_none_or(|first| *key <= first.key))
+        {
+            self.open_run(run, age)?;
         }
         self.current_count = match self.cursors.split_first() {
             Some((newest, others)) if self.end.is_none_or(|(head, key)| newest.compare_key(head, key).is_lt()) => {

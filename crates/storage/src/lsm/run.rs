@@ -24,6 +24,7 @@ use crate::lsm::cursor::Cursor;
 use crate::lsm::directory::RunId;
 use crate::lsm::filter::Filter;
 use crate::lsm::history_view::{HistoryView, StampSummary};
+use crate::lsm::run_writer::BLOCK_BYTES;
 use crate::{KeyHead, KeyRange};
 
 const FOOTER_BYTES: u64 = 8;
@@ -77,12 +78,26 @@ impl BlockIndex {
         self.get_starts(block_index).0
     }
 
+    fn get_last_key(&self, block_index: usize) -> Vec<u8> {
+        self.heads[block_index].to_key(&self.tails[self.get_starts(block_index).1..self.ends[block_index].1])
+    }
+
+    /// The first key from `start` on, if it is that of a row that is much larger than a block. A block with several rows has at most
+    /// [`BLOCK_BYTES`] apart from its last key and a few bytes of framing.
+    pub fn find_large_row(&self, start: &[u8]) -> Option<Vec<u8>> {
+        let block_index = self.find_block(start);
+        let ((start_offset, tail_start), &(end_offset, tail_end)) =
+            (self.get_starts(block_index), self.ends.get(block_index)?);
+        let max_bytes = 2 * BLOCK_BYTES + tail_end - tail_start;
+        (end_offset - start_offset > max_bytes as u64).then(|| self.get_last_key(block_index))
+    }
+
     /// The number of blocks whose last key satisfies `predicate`. They must precede all others.
     pub fn count_blocks_while(&self, mut predicate: impl FnMut(&[u8]) -> bool) -> usize {
         let (mut start, mut end) = (0, self.heads.len());
         while start < end {
             let middle = start.midpoint(end);
-            if predicate(&self.heads[middle].to_key(&self.tails[self.get_starts(middle).1..self.ends[middle].1])) {
+            if predicate(&self.get_last_key(middle)) {
                 start = middle + 1;
             } else {
                 end = middle;

@@ -193,11 +193,11 @@ impl Layer {
         writes.for_each(|(kind, key, value)| self.append_write(kind, key, value));
     }
 
-    pub fn freeze(self, combiner: Option<DeltaCombiner>) -> FrozenLayer {
+    pub fn freeze(self, combiner: Option<DeltaCombiner>, expects_reads: bool) -> FrozenLayer {
         let freeze_section = |section| FrozenSection { unindexed: Mutex::new(section), ..FrozenSection::default() };
         let Sections { tags, sections } = self.sections;
         let sections = Sections { tags, sections: sections.into_iter().map(freeze_section).collect() };
-        FrozenLayer { is_cleared: self.is_cleared, sections, combiner, byte_count: self.byte_count }
+        FrozenLayer { is_cleared: self.is_cleared, sections, combiner, expects_reads, byte_count: self.byte_count }
     }
 }
 
@@ -211,17 +211,18 @@ struct FrozenSection {
 }
 
 impl FrozenSection {
-    fn get_indexed(&self, base: &Base) -> &Section {
+    /// Other readers wait while it indexes, so it folds deltas only if it `may_fold` and the section has never been read.
+    fn get_indexed(&self, base: &Base, may_fold: bool) -> &Section {
         self.indexed.get_or_init(|| {
             let mut section = std::mem::take(&mut *self.unindexed.lock().expect("no thread panicked while indexing"));
-            section.update_index(base, section.was_read());
+            section.update_index(base, !may_fold || section.was_read());
             section
         })
     }
 
     /// An indexed section that has no deferred deltas in `range`.
-    fn get_folded(&self, range: &KeyRange, base: &Base) -> &Section {
-        let indexed = self.get_indexed(base);
+    fn get_folded(&self, range: &KeyRange, base: &Base, expects_reads: bool) -> &Section {
+        let indexed = self.get_indexed(base, !expects_reads);
         match indexed.find_deferred_head(range) {
             Some(_) => self.folded.get_or_init(|| indexed.copy_folded(base)),
             None => indexed,
@@ -235,6 +236,8 @@ pub(crate) struct FrozenLayer {
     pub byte_count: usize,
     sections: Sections<FrozenSection>,
     combiner: Option<DeltaCombiner>,
+    /// Whether point reads are likely to arrive while a checkpoint folds the deltas.
+    expects_reads: bool,
 }
 
 impl FrozenLayer {
@@ -242,7 +245,7 @@ impl FrozenLayer {
     pub fn get(&self, key: &[u8], lower: LowerReader) -> Option<Option<Bytes>> {
         let (head, base) = (KeyHead::new(key), &Base::new(self.combiner, self.is_cleared, lower));
         let answer = self.sections.find_index(head.get_tag()).and_then(|index| {
-            let section = self.sections.sections[index].get_indexed(base);
+            let section = self.sections.sections[index].get_indexed(base, false);
             let get_indexed = || Some(section.get(head, key)?.map(Bytes::copy_from_slice));
             section.evaluate_deferred(head, key, base).or_else(get_indexed)
         });
@@ -252,7 +255,7 @@ impl FrozenLayer {
     pub fn get_view(&self, range: &KeyRange, lower: LowerReader) -> LayerView<'_> {
         let base = &Base::new(self.combiner, self.is_cleared, lower);
         let sections = &self.sections.sections[self.sections.find_indexes(range)];
-        let sections = sections.iter().map(|section| section.get_folded(range, base)).collect();
+        let sections = sections.iter().map(|section| section.get_folded(range, base, self.expects_reads)).collect();
         LayerView { is_cleared: self.is_cleared, sections }
     }
 
@@ -260,7 +263,7 @@ impl FrozenLayer {
     pub fn get_scan_views(&self, range: &KeyRange, lower: LowerReader) -> (LayerView<'_>, Option<Layer>) {
         let base = &Base::new(self.combiner, self.is_cleared, lower);
         let sections = &self.sections.sections[self.sections.find_indexes(range)];
-        let sections = Vec::from_iter(sections.iter().map(|section| section.get_indexed(base)));
+        let sections = Vec::from_iter(sections.iter().map(|section| section.get_indexed(base, false)));
         let keys = sections.iter().flat_map(|section| section.iter_deferred_keys(range));
         let keys = Vec::from_iter(keys.take(MAX_SCAN_FOLD_COUNT + 1));
         if keys.len() > MAX_SCAN_FOLD_COUNT {

@@ -8,7 +8,10 @@ use std::time::{Duration, Instant};
 
 use pandofs_runtime_host::HostDisk;
 use pandofs_storage::testing::{TestRuntime, check_against_model};
-use pandofs_storage::{Database, Engine, EngineReader, HistoryTags, KeyRange, LOG_TAG, LsmEngine, LsmOptions, PreparedRun, ScanLimit, WriteId, WriteKind};
+use pandofs_storage::{
+    Database, Engine, EngineReader, HistoryTags, KeyRange, LOG_TAG, LsmEngine, LsmOptions, PreparedRun, ScanLimit,
+    WriteId, WriteKind,
+};
 use pandofs_types::ShardId;
 use tempfile::tempdir;
 

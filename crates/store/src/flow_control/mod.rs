@@ -22,16 +22,16 @@ use crate::merge::cut::Cut;
 use crate::merge::job::JobTotals;
 
 /// The greatest ratio between the limits of two consecutive cuts.
-const MAX_CUT_GROWTH: f64 = 4.0;
+const MAX_CUT_GROWTH: usize = 4;
 /// A merge of a backlog is followed by a pause as long as the part of its `log_time` above this.
 const NORMAL_LOG_TIME: Duration = Duration::from_millis(100);
 /// The least pause if a checkpoint is overdue.
 const CHECKPOINT_PAUSE: Duration = Duration::from_millis(500);
 /// So a catch-up continues even if local calls alone saturate the disks.
 const MAX_PAUSE: Duration = Duration::from_secs(1);
-/// Cuts are large while a merge leaves more than this span of one origin's operations. Under sustained overload, `backlog` keeps
-/// the span shorter.
-const LARGE_BACKLOG_SPAN: Duration = Duration::from_secs(4);
+/// The budgets grow by their normal size for each such span of one origin's operations that a merge leaves. So a cut adds less to the
+/// lag than the backlog does, and the waits for the slowest shard take a smaller share of it.
+const SPAN_PER_BUDGET: Duration = Duration::from_millis(500);
 /// Large cuts keep their locks for longer, so they end if more than one in this many local calls has waited for such a lock.
 const CALLS_PER_BLOCKED_CALL: u64 = 200;
 /// Step 0 of a merge fails if it reads this multiple of the write budget, unless the cut cannot shrink.
@@ -92,8 +92,9 @@ impl FlowControl {
         let get_span = |(origin, mergeable): (_, u64)| mergeable.saturating_sub(cut.limits.get(origin));
         let span = Duration::from_nanos(cut.mergeable.iterate().map(get_span).max().unwrap_or(0));
         let (call_count, blocked_count) = self.call_counts;
-        let is_large = span > LARGE_BACKLOG_SPAN && blocked_count * CALLS_PER_BLOCKED_CALL <= call_count;
-        if is_large { self.options.large_cut_factor } else { 1 }
+        let max_factor =
+            if blocked_count * CALLS_PER_BLOCKED_CALL <= call_count { self.options.large_cut_factor } else { 1 };
+        (1 + span.div_duration_f64(SPAN_PER_BUDGET) as usize).min(max_factor)
     }
 
     /// The time for which the last merge leaves the disks to local calls.
@@ -116,7 +117,9 @@ impl FlowControl {
         // A cut below the limit does not show that a larger one would be merged in time.
         let (minimum, maximum) = (self.options.cut_bytes.0, budget_factor * self.options.cut_bytes.1);
         if cut.is_partial() || time_factor.min(write_factor) < 1.0 || (1..minimum).contains(&cut.byte_limit) {
-            let scale_limit = |factor: f64| (cut.byte_limit as f64 * factor.min(MAX_CUT_GROWTH)) as usize;
+            // In a backlog, `self.cut_bytes` is the limit of the cut between `cut` and the one that is sized here.
+            let max_limit = MAX_CUT_GROWTH * self.cut_bytes.max(cut.byte_limit);
+            let scale_limit = |factor: f64| ((cut.byte_limit as f64 * factor) as usize).min(max_limit);
             let time_limit = scale_limit(time_factor.max(0.5)).clamp(minimum, maximum);
             self.cut_bytes = time_limit.min(scale_limit(write_factor)).max(1);
         }
@@ -170,9 +173,11 @@ mod tests {
 
     #[test]
     fn cuts_are_large_in_a_long_backlog_unless_local_calls_wait_for_them() {
-        for (span_seconds, blocked_count, expected_kib) in [(60, 0, 1000), (1, 0, 250), (60, 10, 250)] {
+        for (span_milliseconds, blocked_count, expected_kib) in
+            [(60_000, 0, 1000), (700, 0, 500), (300, 0, 250), (60_000, 10, 250)]
+        {
             let mut flow_control = FlowControl::new(&StoreOptions::default());
-            let mergeable = VersionVector::from_iter([(SiteId(1), span_seconds * 1_000_000_000)]);
+            let mergeable = VersionVector::from_iter([(SiteId(1), span_milliseconds * 1_000_000)]);
             for second in 0..20 {
                 let byte_limit = flow_control.get_cut_bytes();
                 let cut = Cut { mergeable: mergeable.clone(), byte_limit, ..Cut::default() };

@@ -38,7 +38,10 @@ impl Coordinator {
             count!("merges.poll_age_us", time: start - poll.started_at);
             self.record_job_result(result.is_ok());
             match result {
-                Ok(totals) => self.flow_control.record_merge(self.get_time(), &cut, totals),
+                Ok(totals) => {
+                    let is_checkpoint_overdue = self.poller.directive.borrow().is_checkpoint_overdue;
+                    self.flow_control.record_merge(self.get_time(), &cut, JobTotals { is_checkpoint_overdue, ..totals })
+                }
                 Err(_) => self.flow_control.record_failed_merge(&cut),
             }
         }

@@ -251,7 +251,6 @@ impl RunningJob {
                 sum.call_counts.add_all(&totals.call_counts);
                 sum.written_bytes = sum.written_bytes.max(totals.written_bytes);
                 sum.log_time = sum.log_time.max(totals.log_time);
-                sum.is_checkpoint_overdue |= totals.is_checkpoint_overdue;
             }
             work_time = work_time.max(totals.work_time);
             for (destination, batch) in batches {

@@ -128,6 +128,7 @@ pub const PROBES: &[(&str, u64)] = &[
     ("store.staged_writes_abandoned", 200),
     ("store.staged_writes_committed", 200),
     ("store.staged_writes_loaded", 1000),
+    ("store.staging_overlapped_next_step", 200),
     ("store.step_messages_delivered_directly", 200),
     ("store.step_messages_fragmented", 200),
     ("store.step_overlapped_topology", 200),

@@ -36,6 +36,8 @@ struct PartitionWork {
     has_file_changes: bool,
     needs_report: bool,
     needs_size_check: bool,
+    /// The committed header, if [`Self::needs_header`].
+    header: Option<Box<Header>>,
 }
 
 impl PartitionWork {
@@ -47,6 +49,10 @@ impl PartitionWork {
         } else {
             LockMode::Shared
         }
+    }
+
+    fn needs_header(&self) -> bool {
+        self.needs_report || self.needs_size_check || self.delta.get_ownership().is_some()
     }
 
     /// Whether the delta can be written without any state of the shard.
@@ -94,6 +100,14 @@ struct Accesses {
     removals: Vec<(usize, NameGroup)>,
 }
 
+/// What the keys of [`Work::list_reads`] are read for.
+struct Reads {
+    /// The index in [`Work::changes`] for each of the first keys.
+    change_indexes: Vec<usize>,
+    /// The directory for each of the others, which are those of headers.
+    directories: Vec<Inode>,
+}
+
 pub(super) async fn apply_messages(
     state: &NodeState,
     shard: ShardId,
@@ -114,16 +128,17 @@ pub(super) async fn apply_messages(
     if step.index == REPORTING_STEP {
         lock_inactive_partitions(state, shard, step, &mut work).await?;
     }
-    work.stored = read_entries(state, shard, step, &work.changes, accesses).await?;
+    let (reads, keys) = work.list_reads(state, shard, accesses);
     work.stamp = state.create_stamp(step.generate_timestamp());
-    let apply = move || {
+    let apply = move |values| {
+        work.store_rows(reads, values);
         work.update_prefetched_groups(&site_names);
         for (directory, PartitionWork { delta, .. }) in work.partitions.extract_if(|_, each| each.is_blind_write()) {
             write_header(directory, &delta, false, &mut |write| work.writes.push(write));
         }
         work
     };
-    let mut work = step.run_computation(apply).await?;
+    let mut work = step.compute_from_rows([(keys, apply)]).await?.remove(0);
     let (changes, stored) = (mem::take(&mut work.changes), mem::take(&mut work.stored));
     for (changes, stored) in split_groups(&changes, &stored) {
         work = update_scanned_group(state, step, work, changes, stored).await?;
@@ -229,6 +244,32 @@ impl Work {
         Ok(())
     }
 
+    /// The job must hold all its locks.
+    fn list_reads(&self, state: &NodeState, shard: ShardId, accesses: Accesses) -> (Reads, Vec<Bytes>) {
+        let Accesses { additions: (mut change_indexes, mut keys), removals, .. } = accesses;
+        for (index, _) in removals.into_iter().filter(|&(_, group)| state.may_have_conflicts(shard, group)) {
+            change_indexes.push(index);
+            keys.push(encode_entry_key(&self.changes[index].1));
+        }
+        let partitions = self.partitions.iter().filter(|(_, partition)| partition.needs_header());
+        let mut directories = Vec::from_iter(partitions.map(|(&directory, _)| directory));
+        directories.sort_unstable();
+        keys.extend(directories.iter().map(|&directory| RowKey::Header(directory).encode()));
+        (Reads { change_indexes, directories }, keys)
+    }
+
+    fn store_rows(&mut self, Reads { change_indexes, directories }: Reads, values: Vec<Option<Bytes>>) {
+        let mut values = values.into_iter();
+        self.stored = vec![StoredEntry::RemovedClaim; self.changes.len()];
+        for (index, value) in change_indexes.into_iter().zip(values.by_ref()) {
+            self.stored[index] = StoredEntry::Row(value);
+        }
+        for (directory, value) in directories.into_iter().zip(values) {
+            self.partitions.entry(directory).or_default().header =
+                Some(Header::decode(directory, value.as_deref()).into());
+        }
+    }
+
     /// Keeps only the changes of the groups that have to be scanned.
     fn update_prefetched_groups(&mut self, site_names: &[String]) {
         let (changes, stored) = (mem::take(&mut self.changes), mem::take(&mut self.stored));
@@ -303,24 +344,6 @@ async fn lock_inactive_partitions(
     step.lock_all(locks).await
 }
 
-async fn read_entries(
-    state: &NodeState,
-    shard: ShardId,
-    step: &mut JobStep,
-    changes: &[GroupedChange],
-    Accesses { additions: (mut indexes, mut keys), removals, .. }: Accesses,
-) -> Result<Vec<StoredEntry>, JobAborted> {
-    for (index, _) in removals.into_iter().filter(|&(_, group)| state.may_have_conflicts(shard, group)) {
-        indexes.push(index);
-        keys.push(encode_entry_key(&changes[index].1));
-    }
-    let mut stored = vec![StoredEntry::RemovedClaim; changes.len()];
-    for (index, value) in indexes.into_iter().zip(step.read_rows(keys).await?) {
-        stored[index] = StoredEntry::Row(value);
-    }
-    Ok(stored)
-}
-
 async fn write_headers(
     state: &NodeState,
     shard: ShardId,
@@ -330,29 +353,24 @@ async fn write_headers(
     writes: &mut WriteBatch,
 ) -> Result<(), JobAborted> {
     let mut outbox = Outbox::new(state, shard);
-    for (directory, PartitionWork { mut delta, needs_report, needs_size_check, .. }) in partitions {
+    for (directory, PartitionWork { mut delta, needs_report, needs_size_check, header, .. }) in partitions {
         step.yield_if_due().await?;
+        let get_header = || header.as_deref().expect("the header was read");
         if needs_report {
             let added_count = file_counts.get(&directory).copied().unwrap_or(0);
-            outbox.add_report(directory, read_header(step, directory).file_count as i64 + added_count > 0);
+            outbox.add_report(directory, get_header().file_count as i64 + added_count > 0);
         }
         if delta.get_ownership().is_some() && shard == state.shards.get_home_shard(directory) {
-            write_directory_access_race(directory, &read_header(step, directory), &delta, &mut |write| {
-                step.write(write)
-            });
+            write_directory_access_race(directory, get_header(), &delta, &mut |write| step.write(write));
             state.get_union(shard, directory).inspect(|union| request_access_scan(state, shard, step, union));
         }
         delta.set_xattr_horizon(|| state.get_stable_timestamps(shard).horizon);
         let is_inactive = delta.state.is_some() && state.is_inactive(shard, directory);
         write_header(directory, &delta, is_inactive, &mut |write| writes.push(write));
-        if needs_size_check && let Some(write) = state.request_split(directory, &read_header(step, directory), &delta) {
+        if needs_size_check && let Some(write) = state.request_split(directory, get_header(), &delta) {
             step.write(write);
         }
     }
     step.send_all(outbox.encode_messages());
     Ok(())
-}
-
-fn read_header(step: &JobStep, directory: Inode) -> Header {
-    Header::decode(directory, step.get_table().get(&RowKey::Header(directory).encode_inline()).as_deref())
 }

@@ -42,18 +42,14 @@ pub(super) async fn apply_plans(
     mut plans: Vec<Plan>,
 ) -> Result<WriteBatch, JobAborted> {
     step.lock_sets(plans.iter_mut().map(|plan| mem::take(&mut plan.locks))).await?;
-    let key_counts: Vec<_> = plans.iter().map(|plan| plan.keys.len()).collect();
-    let keys = plans.iter_mut().flat_map(|plan| mem::take(&mut plan.keys)).collect();
     let narrowings = Vec::from_iter(plans.iter_mut().flat_map(|plan| mem::take(&mut plan.narrowings)));
-    let mut values = step.read_rows(keys).await?.into_iter();
     let (timestamp, horizon) = (step.generate_timestamp(), state.get_stable_timestamps(shard).horizon);
-    let parts = plans.into_iter().zip(key_counts).map(|(Plan { operations, headers, contexts, .. }, key_count)| {
+    let parts = plans.into_iter().map(|Plan { operations, keys, headers, contexts, .. }| {
         let mut outbox = Outbox::with_headers(state, shard, headers);
-        let (mut output, values) = (
-            Output::new(timestamp, horizon, FileRelocations::new(state, shard, &operations, contexts)),
-            values.by_ref().take(key_count).collect(),
-        );
-        move || (output.apply_prefetched(&operations, values, &mut outbox), output, outbox.encode_messages())
+        let mut output = Output::new(timestamp, horizon, FileRelocations::new(state, shard, &operations, contexts));
+        (keys, move |values| {
+            (output.apply_prefetched(&operations, values, &mut outbox), output, outbox.encode_messages())
+        })
     });
     let (mut outbox, mut discarded_moves) = (Outbox::new(state, shard), Vec::new());
     let (mut writes, mut inherited_access) = (WriteBatch::default(), Vec::new());
@@ -61,7 +57,7 @@ pub(super) async fn apply_plans(
         outbox.get_message(ShardId::TOPOLOGY).narrowings = narrowings;
     }
     let mut has_relocations = false;
-    for (deferred, mut output, messages) in step.run_computations(parts).await? {
+    for (deferred, mut output, messages) in step.compute_from_rows(parts).await? {
         for operations in group_by_record(&deferred) {
             step.yield_if_due().await?;
             let load = || load_record(operations, &mut step.get_table());

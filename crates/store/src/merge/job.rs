@@ -12,8 +12,8 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures_util::FutureExt;
-use futures_util::future::join_all;
+use futures_util::future::try_join;
+use futures_util::{FutureExt, TryFutureExt};
 use pandofs_runtime::{HybridClock, count, probe};
 use pandofs_storage::{Table, TableReader};
 use pandofs_transport::{ShardId, SiteId};
@@ -23,6 +23,7 @@ use tokio::sync::oneshot;
 use super::Merges;
 use super::delivery::Batch;
 use super::plan::{ComputePool, Interval};
+use super::staging::Staging;
 use crate::shard::command::{Effects, TransactionId};
 use crate::shard::leader::Leader;
 use crate::transaction::table::Token;
@@ -30,10 +31,9 @@ use crate::transaction::table::Token;
 use crate::flow_control::time_slice::TimeSlice;
 use crate::{JobKind, JobWorker, LockId, LockMode, LockSet, StoreError, VersionVector, Write, WriteBatch};
 
-const TYPICAL_ROW_BYTES: usize = 128;
 const CALLS_PER_CLOCK_READ: u32 = 16;
-/// The least and the greatest number of rows that one thread reads between two checks of their size.
-const ROWS_PER_READ: (usize, usize) = (256, 2048);
+/// The rows that one thread reads between two checks of their size.
+const ROWS_PER_READ: usize = 256;
 
 /// The job lost its coordinator, or this node lost the shard.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -92,8 +92,6 @@ pub struct JobStep {
     slice: Rc<TimeSlice>,
     call_count: u32,
     pool: ComputePool,
-    /// See [`crate::StoreOptions::min_run_bytes`].
-    min_run_bytes: usize,
     lock_wait_time: Duration,
     /// Shared with [`JobState::progress_time`].
     progress_time: Rc<Cell<Duration>>,
@@ -254,57 +252,50 @@ impl JobStep {
 
     /// Reads `keys` like [`Self::get_table`], but without blocking the event loop on the engine.
     pub async fn read_rows(&mut self, keys: Vec<Bytes>) -> Result<Vec<Option<Bytes>>, JobAborted> {
-        if self.pool.thread_count > 0 && keys.len() * TYPICAL_ROW_BYTES > self.min_run_bytes {
-            return self.read_rows_from_snapshot(keys).await;
+        Ok(self.compute_from_rows([(keys, |values| values)]).await?.remove(0))
+    }
+
+    /// Like [`Self::run_computations`], but each computation gets the values of its keys. Its own thread reads them from a snapshot.
+    pub async fn compute_from_rows<T: Send + 'static>(
+        &mut self,
+        parts: impl IntoIterator<Item = (Vec<Bytes>, impl FnOnce(Vec<Option<Bytes>>) -> T + Send + 'static)>,
+    ) -> Result<Vec<T>, JobAborted> {
+        if self.pool.thread_count == 0 {
+            let mut outputs = Vec::new();
+            for (keys, computation) in parts {
+                let values = self.read_batches(keys).await?;
+                outputs.push(self.run_computation(move || computation(values)).await?);
+            }
+            return Ok(outputs);
         }
-        let (mut values, mut keys, mut row_count) = (Vec::with_capacity(keys.len()), keys.into_iter(), ROWS_PER_READ.0);
+        probe!("store.rows_read_from_snapshot");
+        let (byte_limit, read_bytes) = (self.readable_bytes.ok_or(JobAborted)?, Arc::new(AtomicUsize::new(0)));
+        let reader = self.leader.table.create_reader();
+        let computations = Vec::from_iter(parts.into_iter().map(|(keys, computation)| {
+            let (reader, read_bytes) = (reader.clone(), read_bytes.clone());
+            move || read_part(reader, keys, &read_bytes, byte_limit).map(computation)
+        }));
+        drop(reader);
+        let outputs = self.run_computations(computations).await?;
+        self.readable_bytes = byte_limit.checked_sub(read_bytes.load(Ordering::Relaxed));
+        outputs.into_iter().collect::<Option<_>>().ok_or(JobAborted)
+    }
+
+    async fn read_batches(&mut self, keys: Vec<Bytes>) -> Result<Vec<Option<Bytes>>, JobAborted> {
+        let (mut values, mut keys) = (Vec::with_capacity(keys.len()), keys.into_iter());
         while keys.len() > 0 {
-            let batch = self.read_batch(keys.by_ref().take(row_count * self.get_part_count())).await?;
+            let mut read = self.leader.table.start_batch_read(keys.len().min(ROWS_PER_READ));
+            for key in keys.by_ref().take(ROWS_PER_READ) {
+                self.yield_if_due().await?;
+                read.add_key(key);
+            }
+            let batch = read.finish().await;
+            self.resume()?;
             let byte_count = batch.iter().flatten().map(Bytes::len).sum();
             self.readable_bytes = self.readable_bytes.and_then(|limit| limit.checked_sub(byte_count));
             self.readable_bytes.ok_or(JobAborted)?;
             values.extend(batch);
-            row_count = ROWS_PER_READ.1.min(2 * row_count);
         }
-        Ok(values)
-    }
-
-    /// Reads on worker threads alone. They stop once they have exceeded `readable_bytes`.
-    async fn read_rows_from_snapshot(&mut self, keys: Vec<Bytes>) -> Result<Vec<Option<Bytes>>, JobAborted> {
-        probe!("store.rows_read_from_snapshot");
-        let (reader, byte_limit) = (self.leader.table.create_reader(), self.readable_bytes.ok_or(JobAborted)?);
-        let (keys, read_bytes) = (Arc::new(keys), Arc::new(AtomicUsize::new(0)));
-        let (key_count, part_size) = (keys.len(), keys.len().div_ceil(self.get_part_count()).max(1));
-        let read_part = |start| {
-            let (reader, keys, read_bytes) = (reader.clone(), keys.clone(), read_bytes.clone());
-            move || read_part(&reader, &keys[start..key_count.min(start + part_size)], &read_bytes, byte_limit)
-        };
-        let reads = Vec::from_iter((0..key_count).step_by(part_size).map(read_part));
-        // The last worker thread frees them.
-        drop((keys, reader));
-        let parts = self.run_computations(reads).await?;
-        self.readable_bytes = byte_limit.checked_sub(read_bytes.load(Ordering::Relaxed));
-        self.readable_bytes.ok_or(JobAborted)?;
-        let mut values = Vec::with_capacity(key_count);
-        parts.into_iter().for_each(|part| values.extend(part));
-        Ok(values)
-    }
-
-    async fn read_batch(
-        &mut self,
-        mut keys: impl ExactSizeIterator<Item = Bytes>,
-    ) -> Result<Vec<Option<Bytes>>, JobAborted> {
-        let (part_size, mut reads) = (keys.len().div_ceil(self.get_part_count()), Vec::new());
-        while keys.len() > 0 {
-            let mut read = self.leader.table.start_batch_read(part_size);
-            for key in keys.by_ref().take(part_size) {
-                self.yield_if_due().await?;
-                read.add_key(key);
-            }
-            reads.push(read.finish());
-        }
-        let values = join_all(reads).await.into_iter().flatten().collect();
-        self.resume()?;
         Ok(values)
     }
 
@@ -360,15 +351,22 @@ impl JobStep {
     }
 }
 
-/// The values of `keys`. It adds their size to `read_bytes`, and stops early if that exceeds `byte_limit`.
-fn read_part(reader: &TableReader, keys: &[Bytes], read_bytes: &AtomicUsize, byte_limit: usize) -> Vec<Option<Bytes>> {
+/// The values of `keys`. It adds their size to `read_bytes`, and returns `None` once that exceeds `byte_limit`.
+fn read_part(
+    reader: TableReader,
+    keys: Vec<Bytes>,
+    read_bytes: &AtomicUsize,
+    byte_limit: usize,
+) -> Option<Vec<Option<Bytes>>> {
     let mut values = Vec::with_capacity(keys.len());
-    for keys in keys.chunks(ROWS_PER_READ.0).take_while(|_| read_bytes.load(Ordering::Relaxed) <= byte_limit) {
+    for keys in keys.chunks(ROWS_PER_READ) {
         values.extend(keys.iter().map(|key| reader.get(key)));
-        read_bytes
-            .fetch_add(values[values.len() - keys.len()..].iter().flatten().map(Bytes::len).sum(), Ordering::Relaxed);
+        let byte_count = values[values.len() - keys.len()..].iter().flatten().map(Bytes::len).sum();
+        if read_bytes.fetch_add(byte_count, Ordering::Relaxed) + byte_count > byte_limit {
+            return None;
+        }
     }
-    values
+    Some(values)
 }
 
 /// Orders the jobs of a site: the topology leader's term, and a sequence within it.
@@ -420,7 +418,7 @@ pub(crate) struct JobTotals {
     pub written_bytes: usize,
     /// The waits for the logs of the shards: for staged parts on the slowest one, and for the commit.
     pub log_time: Duration,
-    /// Whether the checkpoints of any shard's leader fall behind its writes.
+    /// Whether the checkpoints of any shard's leader are behind its writes when the merge ends.
     pub is_checkpoint_overdue: bool,
 }
 
@@ -448,7 +446,7 @@ pub(crate) struct JobState {
     /// When the running step was last seen working. [`Duration::MAX`] while it computes on another thread.
     pub(super) progress_time: Rc<Cell<Duration>>,
     input_bytes: usize,
-    staged_bytes: usize,
+    pub(super) staging: Staging,
     is_offloaded: bool,
     worker: Option<Box<dyn JobWorker>>,
     pub(super) commit_hook: Option<CommitHook>,
@@ -527,7 +525,6 @@ impl Merges {
             slice: self.job_slice.clone(),
             call_count: 0,
             pool: self.shards.create_pool(input_bytes),
-            min_run_bytes: self.shards.options.min_run_bytes,
             lock_wait_time: Duration::ZERO,
             progress_time,
             readable_bytes: Some(job.read_limit.filter(|_| index == 0).unwrap_or(usize::MAX)),
@@ -543,12 +540,18 @@ impl Merges {
             state.worker = Some(worker);
             state.writes.append(step.writes);
         })?;
-        let writes = self.take_stageable_writes(leader, job.id, step.pool).await?;
-        totals.written_bytes = leader.update_job(job.id, |state| {
-            state.staged_bytes += writes.get_byte_count();
-            state.staged_bytes + state.writes.get_byte_count()
-        })?;
-        totals.work_time = leader.runtime.get_monotonic_time() - start - step.lock_wait_time;
+        let work_time = leader.runtime.get_monotonic_time() - start - step.lock_wait_time;
+        // This only starts the recalls. Most have ended when the `Prepare` waits for them.
+        if index > 0 && leader.has_leases() {
+            leader.recall_leases(job.id, &Effects::default()).now_or_never();
+        }
+        // A later step waits for the staging of this one, so that the `Prepare` follows all parts.
+        let has_later_step = step.outbound.iter().any(|&(shard, _)| shard == leader.shard);
+        let staging = self.stage_step(leader, job.id, step.pool, has_later_step);
+        let sending = self.send_messages(job.epoch, round, leader.shard, step.outbound, &step.progress_time);
+        let (staged, batches) = try_join(staging.err_into(), sending).await?;
+        (totals.written_bytes, totals.log_time) = (staged.byte_count, staged.log_time);
+        totals.work_time = work_time + staged.build_time;
         if leader.shard == ShardId::TOPOLOGY {
             count!("merges.topology_work_us", time: totals.work_time);
             count!("merges.topology_lock_wait_us", time: step.lock_wait_time);
@@ -556,15 +559,7 @@ impl Merges {
             count!("merges.data_work_us", time: totals.work_time);
             count!("merges.data_lock_wait_us", time: step.lock_wait_time);
         }
-        let staging_start = leader.runtime.get_monotonic_time();
-        self.stage_writes(leader, job.id, writes).await?;
-        totals.log_time = leader.runtime.get_monotonic_time() - staging_start;
-        totals.is_checkpoint_overdue = self.shards.consensus.is_checkpoint_overdue();
-        // This only starts the recalls. Most have ended when the `Prepare` waits for them.
-        if index > 0 && leader.has_leases() {
-            leader.recall_leases(job.id, &Effects::default()).now_or_never();
-        }
-        Ok((self.send_messages(job.epoch, round, leader.shard, step.outbound, &step.progress_time).await?, totals))
+        Ok((batches, totals))
     }
 }
 
@@ -573,7 +568,8 @@ impl Leader {
     pub(crate) fn get_step_idle_time(&self, id: TransactionId) -> Option<Duration> {
         let transactions = self.transactions.borrow();
         let state = transactions.participants.get(&id).and_then(|participant| participant.job.as_ref());
-        let progress_time = state.filter(|state| state.is_step_running)?.progress_time.get();
+        let state = state.filter(|state| state.is_step_running)?;
+        let progress_time = state.progress_time.get().max(state.staging.progress_time);
         Some(self.runtime.get_monotonic_time().saturating_sub(progress_time))
     }
 }

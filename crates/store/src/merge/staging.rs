@@ -1,5 +1,6 @@
 //! Logs the writes and locks of a job ahead of its commit, in parts, so that no log entry grows with the job.
 
+use std::rc::Rc;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -11,21 +12,28 @@ use super::job::JobState;
 use super::runs::build_run;
 use crate::shard::command::{Command, TransactionId};
 use crate::shard::leader::Leader;
-use crate::{ComputePool, LockId, StoreError, WriteBatch};
+use crate::{ComputePool, LockId, Shards, StoreError, WriteBatch};
 
 /// The longest wait for a checkpoint before each part of a job that exceeds its write budget.
 const MAX_CHECKPOINT_WAIT: Duration = Duration::from_millis(500);
 
-/// An encoded run, which can be empty, and the writes that follow it.
-pub(super) struct StageableWrites {
-    run: Bytes,
-    rows: WriteBatch,
+/// The progress of one job's staging on one shard.
+#[derive(Default)]
+pub(super) struct Staging {
+    /// Like [`JobState::progress_time`].
+    pub progress_time: Duration,
+    byte_count: usize,
+    /// The result of a staging that continues during the next step.
+    deferred: Option<oneshot::Receiver<Result<StagingTotals, StoreError>>>,
 }
 
-impl StageableWrites {
-    pub fn get_byte_count(&self) -> usize {
-        self.run.len() + self.rows.get_byte_count()
-    }
+#[derive(Default)]
+pub(super) struct StagingTotals {
+    /// The logged size of the writes.
+    pub byte_count: usize,
+    /// The waits for a run to be built, and for the log.
+    pub build_time: Duration,
+    pub log_time: Duration,
 }
 
 enum Part {
@@ -52,74 +60,105 @@ fn take_lock_parts(leader: &Leader, id: TransactionId, part_bytes: usize) -> imp
 }
 
 impl Merges {
-    /// Takes the writes of the job `id` if they exceed `max_unstaged_bytes`. From `min_run_bytes` on, a worker thread turns most
-    /// of them into a run.
-    pub(super) async fn take_stageable_writes(
+    /// Stages the writes and locks of the job `id` after those of its earlier steps. If `may_defer` is set, that can continue after
+    /// the return, and a further call must precede the `Prepare`.
+    pub(super) async fn stage_step(
         &self,
-        leader: &Leader,
+        leader: &Rc<Leader>,
         id: TransactionId,
-        mut pool: ComputePool,
-    ) -> Result<StageableWrites, StoreError> {
-        let (options, application) = (&self.shards.options, self.shards.get_application());
-        let (rows, progress_time) = leader.update_job(id, |state| {
-            let is_due = state.writes.get_byte_count() > options.max_unstaged_bytes;
-            (
-                if is_due { std::mem::take(&mut state.writes) } else { WriteBatch::default() },
-                state.progress_time.clone(),
-            )
-        })?;
-        let filter = application.get_observed_key_filter(leader.shard);
-        let Some(is_observed) = filter.filter(|_| rows.get_byte_count() > options.min_run_bytes) else {
-            return Ok(StageableWrites { run: Bytes::new(), rows });
-        };
-        let history_tags = application.get_history_tags();
-        progress_time.set(Duration::MAX);
-        pool.thread_count = 1;
-        let (run, rows) = pool.run_computations([move || build_run(&rows, is_observed, history_tags)]).await.remove(0);
-        progress_time.set(leader.runtime.get_monotonic_time());
-        Ok(StageableWrites { run: run.map(|run| run.to_bytes()).unwrap_or_default(), rows })
-    }
-
-    /// Stages `writes` and the locks of the job `id`. At most two parts precede a local call in the log. Nothing waits for the
-    /// last two, which the `Prepare` follows there.
-    pub(super) async fn stage_writes(
-        &self,
-        leader: &Leader,
-        id: TransactionId,
-        StageableWrites { run, rows }: StageableWrites,
-    ) -> Result<(), StoreError> {
-        let options = &self.shards.options;
-        let mut unapplied: [Option<oneshot::Receiver<()>>; 2] = [None, None];
-        let fragment_count = run.len().div_ceil(options.job_part_bytes);
-        let fragments = run.chunks(options.job_part_bytes).zip(1..).map(|(fragment, number)| Part::Run {
-            fragment: run.slice_ref(fragment),
-            is_last: number == fragment_count,
-        });
-        let parts = fragments.chain(rows.split_into_parts(options.job_part_bytes).map(Part::Writes));
-        for (index, part) in parts.chain(take_lock_parts(leader, id, options.job_part_bytes)).enumerate() {
-            let slot = &mut unapplied[index % 2];
-            if let Some(applied) = slot.take() {
-                probe!("store.writes_staged_in_parts");
-                applied.await.map_err(|_| StoreError::Aborted)?;
-            }
-            if index * options.job_part_bytes > 2 * options.merge_write_budget {
-                let _ = leader
-                    .runtime
-                    .run_with_timeout(MAX_CHECKPOINT_WAIT, self.shards.consensus.wait_for_checkpoint())
-                    .await;
-            }
-            // Nothing may run between this check and the proposal: a part of an aborted job could follow one of the next.
-            let part_index = leader.update_job(id, |state| {
-                state.progress_time.set(leader.runtime.get_monotonic_time());
-                state.staged_part_count += 1;
-                state.staged_part_count - 1
-            })?;
-            *slot = Some(leader.try_propose(match part {
-                Part::Writes(writes) => Command::Stage { id, part_index, writes },
-                Part::Run { fragment, is_last } => Command::StageRun { id, part_index, fragment, is_last },
-                Part::Locks(locks) => Command::StageLocks { id, part_index, locks },
-            })?);
+        pool: ComputePool,
+        may_defer: bool,
+    ) -> Result<StagingTotals, StoreError> {
+        let mut totals = StagingTotals::default();
+        if let Some(deferred) = leader.update_job(id, |state| state.staging.deferred.take())? {
+            let start = leader.runtime.get_monotonic_time();
+            let earlier = deferred.await.map_err(|_| StoreError::Aborted)??;
+            totals.log_time = earlier.log_time.min(leader.runtime.get_monotonic_time() - start);
         }
-        Ok(())
+        let rows = leader.update_job(id, |state| {
+            let is_due = state.writes.get_byte_count() > self.shards.options.max_unstaged_bytes;
+            if is_due { std::mem::take(&mut state.writes) } else { WriteBatch::default() }
+        })?;
+        let is_deferred = may_defer && rows.get_byte_count() > self.shards.options.min_run_bytes;
+        let staging = stage_rows(self.shards.clone(), leader.clone(), id, pool, rows);
+        if is_deferred {
+            probe!("store.staging_overlapped_next_step");
+            let (sender, receiver) = oneshot::channel();
+            leader.update_job(id, |state| state.staging.deferred = Some(receiver))?;
+            leader.spawn(async move { drop(sender.send(staging.await)) });
+        } else {
+            let own = staging.await?;
+            (totals.build_time, totals.log_time) = (own.build_time, totals.log_time + own.log_time);
+        }
+        let byte_count = leader.update_job(id, |state| state.staging.byte_count + state.writes.get_byte_count())?;
+        Ok(StagingTotals { byte_count, ..totals })
     }
+}
+
+/// From `min_run_bytes` on, a worker thread turns most of `rows` into a run.
+async fn stage_rows(
+    shards: Rc<Shards>,
+    leader: Rc<Leader>,
+    id: TransactionId,
+    mut pool: ComputePool,
+    mut rows: WriteBatch,
+) -> Result<StagingTotals, StoreError> {
+    let (application, start) = (shards.get_application(), leader.runtime.get_monotonic_time());
+    let (filter, mut run) = (application.get_observed_key_filter(leader.shard), Bytes::new());
+    if let Some(is_observed) = filter.filter(|_| rows.get_byte_count() > shards.options.min_run_bytes) {
+        let history_tags = application.get_history_tags();
+        leader.update_job(id, |state| state.staging.progress_time = Duration::MAX)?;
+        pool.thread_count = 1;
+        let built = pool.run_computations([move || build_run(&rows, is_observed, history_tags)]).await.remove(0);
+        (run, rows) = (built.0.map(|run| run.to_bytes()).unwrap_or_default(), built.1);
+    }
+    let (built_at, byte_count) = (leader.runtime.get_monotonic_time(), run.len() + rows.get_byte_count());
+    leader.update_job(id, |state| {
+        state.staging.progress_time = built_at;
+        state.staging.byte_count += byte_count;
+    })?;
+    propose_parts(&shards, &leader, id, run, rows).await?;
+    let log_time = leader.runtime.get_monotonic_time() - built_at;
+    Ok(StagingTotals { byte_count, build_time: built_at - start, log_time })
+}
+
+/// Logs the encoded `run`, which can be empty, `rows`, and the locks of the job `id`. At most two parts precede a local call in the
+/// log. Nothing waits for the last two, which the `Prepare` follows there.
+async fn propose_parts(
+    shards: &Shards,
+    leader: &Leader,
+    id: TransactionId,
+    run: Bytes,
+    rows: WriteBatch,
+) -> Result<(), StoreError> {
+    let options = &shards.options;
+    let mut unapplied: [Option<oneshot::Receiver<()>>; 2] = [None, None];
+    let fragment_count = run.len().div_ceil(options.job_part_bytes);
+    let fragments = run
+        .chunks(options.job_part_bytes)
+        .zip(1..)
+        .map(|(fragment, number)| Part::Run { fragment: run.slice_ref(fragment), is_last: number == fragment_count });
+    let parts = fragments.chain(rows.split_into_parts(options.job_part_bytes).map(Part::Writes));
+    for (index, part) in parts.chain(take_lock_parts(leader, id, options.job_part_bytes)).enumerate() {
+        let slot = &mut unapplied[index % 2];
+        if let Some(applied) = slot.take() {
+            probe!("store.writes_staged_in_parts");
+            applied.await.map_err(|_| StoreError::Aborted)?;
+        }
+        if index * options.job_part_bytes > 2 * options.merge_write_budget {
+            let _ = leader.runtime.run_with_timeout(MAX_CHECKPOINT_WAIT, shards.consensus.wait_for_checkpoint()).await;
+        }
+        // Nothing may run between this check and the proposal: a part of an aborted job could follow one of the next.
+        let part_index = leader.update_job(id, |state| {
+            state.staging.progress_time = leader.runtime.get_monotonic_time();
+            state.staged_part_count += 1;
+            state.staged_part_count - 1
+        })?;
+        *slot = Some(leader.try_propose(match part {
+            Part::Writes(writes) => Command::Stage { id, part_index, writes },
+            Part::Run { fragment, is_last } => Command::StageRun { id, part_index, fragment, is_last },
+            Part::Locks(locks) => Command::StageLocks { id, part_index, locks },
+        })?);
+    }
+    Ok(())
 }

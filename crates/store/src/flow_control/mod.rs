@@ -43,6 +43,8 @@ pub(crate) struct FlowControl {
     cut_bytes: usize,
     /// From 1 to `large_cut_factor`.
     budget_factor: usize,
+    /// The factor for which `cut_bytes` is sized.
+    sized_factor: usize,
     /// The local calls, and those of them that have waited for a job. Both are halved with each merge.
     call_counts: (u64, u64),
     backlog: Backlog,
@@ -57,6 +59,7 @@ impl FlowControl {
             options: options.clone(),
             cut_bytes: options.cut_bytes.0,
             budget_factor: 1,
+            sized_factor: 1,
             call_counts: (0, 0),
             backlog: Backlog::default(),
             pause: None,
@@ -64,7 +67,7 @@ impl FlowControl {
         }
     }
 
-    /// The most bytes of one origin's log that one shard contributes to a cut.
+    /// About the most bytes that one shard contributes to a cut.
     pub fn get_cut_bytes(&self) -> usize {
         self.cut_bytes
     }
@@ -106,6 +109,11 @@ impl FlowControl {
     /// trips and waits for locks do not count, because a smaller cut would not shorten them.
     pub fn record_merge(&mut self, now: Duration, cut: &Cut, totals: JobTotals) {
         let budget_factor = self.compute_budget_factor(cut);
+        if budget_factor < self.sized_factor && self.cut_bytes > self.options.cut_bytes.0 {
+            // Otherwise the next backlog would start with a large cut, whatever its operations cost by then.
+            self.cut_bytes = (self.cut_bytes / self.sized_factor * budget_factor).max(self.options.cut_bytes.0);
+        }
+        self.sized_factor = self.sized_factor.min(budget_factor);
         // The cut that follows a large one is already planned.
         self.budget_factor = budget_factor.max(self.budget_factor / 2);
         let time_budget = self.options.merge_time_budget * budget_factor as u32;
@@ -121,7 +129,7 @@ impl FlowControl {
             let max_limit = MAX_CUT_GROWTH * self.cut_bytes.max(cut.byte_limit);
             let scale_limit = |factor: f64| ((cut.byte_limit as f64 * factor) as usize).min(max_limit);
             let time_limit = scale_limit(time_factor.max(0.5)).clamp(minimum, maximum);
-            self.cut_bytes = time_limit.min(scale_limit(write_factor)).max(1);
+            (self.cut_bytes, self.sized_factor) = (time_limit.min(scale_limit(write_factor)).max(1), budget_factor);
         }
         let min_pause = if totals.is_checkpoint_overdue { CHECKPOINT_PAUSE } else { Duration::ZERO };
         let pause = totals.log_time.saturating_sub(NORMAL_LOG_TIME * budget_factor as u32).clamp(min_pause, MAX_PAUSE);
@@ -164,7 +172,11 @@ mod tests {
 
     #[test]
     fn only_a_backlog_changes_the_size_of_cuts() {
-        let options = StoreOptions { merge_time_budget: Duration::from_millis(100), ..StoreOptions::default() };
+        let options = StoreOptions {
+            merge_time_budget: Duration::from_millis(100),
+            cut_bytes: (32 << 10, 2 << 20),
+            ..StoreOptions::default()
+        };
         let flow_control = &mut FlowControl::new(&options);
         assert_eq!(settle_cut_kib(flow_control, |_| 1), options.cut_bytes.0 >> 10);
         assert_eq!(settle_cut_kib(flow_control, |limit| 2 * limit), 100);
@@ -190,6 +202,8 @@ mod tests {
                 );
             }
             assert_eq!(flow_control.get_cut_bytes() >> 10, expected_kib);
+            flow_control.forget_backlog();
+            assert_eq!(settle_cut_kib(&mut flow_control, |_| 1), 250, "the limit after the backlog");
         }
     }
 

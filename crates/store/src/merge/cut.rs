@@ -8,7 +8,7 @@ use pandofs_types::{ShardId, SiteId, VersionVector};
 pub(crate) struct Cut {
     /// How far all shards have the operations and their attachments.
     pub mergeable: VersionVector,
-    /// `mergeable`, lowered so that no shard contributes more than `byte_limit` of one origin.
+    /// `mergeable`, lowered so that no shard contributes much more than `byte_limit`.
     pub limits: VersionVector,
     pub byte_limit: usize,
     /// `limits`, lowered to the next markers of `sync` calls, and until it is causally closed.

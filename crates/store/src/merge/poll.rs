@@ -15,6 +15,7 @@ use crate::flow_control::admission::Demand;
 use crate::merge::delivery::Delivery;
 use crate::merge::job::{Epoch, StepError, StepReply, StepRequest};
 use crate::merge::plan::Interval;
+use crate::merge::unmerged::compute_origin_limit;
 use crate::shard::audit::{Audit, Audits, Decision};
 use crate::shard::command::TransactionId;
 use crate::shard::leader::Leader;
@@ -68,7 +69,7 @@ pub(crate) struct Directive {
     pub relays: Vec<(SiteId, SiteId)>,
     /// `merged`, or the end of the cut that is being merged.
     pub cut_start: VersionVector,
-    /// The most bytes of one origin's log that one shard contributes to a cut.
+    /// About the most bytes that one shard contributes to a cut. The origins that have a backlog there share them.
     pub cut_bytes: usize,
     /// The most local transactions per second, indexed by shard. Empty if there is no limit.
     pub call_rates: Vec<u32>,
@@ -273,18 +274,25 @@ impl Merges {
         if !leader.rollback_check.is_intact() {
             return ShardReport { pending_audit: Some(leader.get_audit()), ..report };
         }
+        let mut pending_bytes = Vec::new();
         for origin in self.shards.list_peer_sites() {
             let log = leader.streams.get_log(origin);
             let available = directive.retirements.limit(origin, log.available.get());
             let mergeable = log.attachments.find_mergeable(available, now, self.shards.options.attachment_delay);
             let interval = (directive.cut_start.get(origin), mergeable);
-            let limit = log.unmerged.borrow_mut().find_limit(&leader.table, interval, directive.cut_bytes);
-            report.first_operations.extend(limit.first_operation.map(|timestamp| (origin, timestamp)));
+            pending_bytes.push(log.unmerged.borrow().count_bytes(interval, directive.cut_bytes));
             report.mergeable.set(origin, mergeable);
-            report.limits.set(origin, limit.through);
             report.received.set(origin, available);
             report.fetches.insert(origin, log.attachments.get_report(now));
             report.complete.set(origin, log.attachments.complete.get());
+        }
+        let byte_limit = compute_origin_limit(pending_bytes, directive.cut_bytes);
+        for origin in self.shards.list_peer_sites() {
+            let interval = (directive.cut_start.get(origin), report.mergeable.get(origin));
+            let limit =
+                leader.streams.get_log(origin).unmerged.borrow_mut().find_limit(&leader.table, interval, byte_limit);
+            report.first_operations.extend(limit.first_operation.map(|timestamp| (origin, timestamp)));
+            report.limits.set(origin, limit.through);
         }
         report
     }

@@ -69,6 +69,16 @@ impl InboxIndex {
         CutLimit { through, first_operation }
     }
 
+    /// The size of the spans with items in `(after, through]`, up to `byte_limit`. It is `byte_limit` if the index lacks some of them.
+    pub fn count_bytes(&self, (after, through): (u64, u64), byte_limit: usize) -> usize {
+        if through <= after {
+            return 0;
+        }
+        let mut spans = self.iterate_spans(after).take_while(|span| span.first_item <= through);
+        let byte_count = spans.try_fold(0, |sum, span| Some(sum + span.byte_count).filter(|&sum| sum < byte_limit));
+        byte_count.filter(|_| self.after <= after && through <= self.through).unwrap_or(byte_limit)
+    }
+
     /// Those in `(after, through]`. The inbox must be complete up to `through`.
     pub fn list_merge_records(&mut self, table: &Table, (after, through): (u64, u64)) -> impl Iterator<Item = &Item> {
         self.include_start(after);
@@ -117,6 +127,17 @@ impl InboxIndex {
         })?;
         spans.next().map(|next| next.first_item - 1)
     }
+}
+
+/// The greatest limit for each origin with which those that have `pending_bytes` contribute at most `total_limit`. It is at least 1.
+pub(crate) fn compute_origin_limit(mut pending_bytes: Vec<usize>, total_limit: usize) -> usize {
+    pending_bytes.sort_unstable();
+    let (mut remainder, mut limit) = (total_limit, 1);
+    for (index, &byte_count) in pending_bytes.iter().enumerate() {
+        limit = limit.max(remainder / (pending_bytes.len() - index));
+        remainder = remainder.saturating_sub(byte_count.min(limit));
+    }
+    limit
 }
 
 #[cfg(test)]
@@ -168,6 +189,15 @@ mod tests {
                 assert_eq!(index.find_limit(table, interval, byte_limit), CutLimit { through, first_operation });
             }
         });
+    }
+
+    #[test]
+    fn origins_with_a_backlog_share_the_limit_of_a_cut() {
+        let cases = [([0, 0, 900], 900), ([900, 900, 900], 300), ([900, 100, 900], 400), ([10, 30, 20], 870)];
+        for (pending_bytes, expected_limit) in cases {
+            assert_eq!(compute_origin_limit(pending_bytes.into(), 900), expected_limit);
+        }
+        assert_eq!(compute_origin_limit(vec![1, 1, 1], 1), 1);
     }
 
     #[test]

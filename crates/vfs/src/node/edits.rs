@@ -8,6 +8,7 @@ use pandofs_client::{ChunkRun, ThreadId};
 
 use super::Node;
 use super::write_backs::StaleRange;
+use crate::state::bursts::BurstEvent;
 use crate::state::pages::{ALL_PAGES, Activity, PageEvent};
 use crate::state::readers::ReaderEvent;
 use crate::state::size::SizeEvent;
@@ -85,7 +86,14 @@ impl Node {
 
     pub async fn write_data(&self, file: &File, thread: u32, request: WriteRequest<'_>) -> Result<(), Error> {
         let _direct_write = request.is_direct.then(|| self.start_activity(Activity::DirectWrite));
+        let record_append = |event| {
+            if request.is_append {
+                self.state.borrow_mut().bursts.handle_event(event, self.get_time());
+            }
+        };
+        record_append(BurstEvent::AppendArrived);
         let result = self.apply_write_request(file, thread, request).await;
+        record_append(BurstEvent::AppendEnded);
         self.record_write_end(result.ok().map(|()| request.offset.saturating_add(request.data.len() as u64)));
         result
     }

@@ -8,6 +8,7 @@ use pandofs_client::open_file::PageCache;
 use pandofs_runtime::LocalBoxFuture;
 
 use super::{Node, run_until};
+use crate::state::NodeState;
 use crate::state::pages::{ALL_PAGES, Activity};
 use crate::state::size::SizeEvent;
 use crate::{HandleId, InodeLock};
@@ -17,9 +18,10 @@ const LOCK_CHECK_INTERVAL: Duration = Duration::from_millis(250);
 impl Node {
     /// K1.
     async fn lock_inode_for_return(&self) -> Option<InodeLock> {
+        self.wait_for_end_time(|state, recall_time| state.bursts.get_end_time(recall_time)).await;
         if self.has_handle(HandleId::is_mappable) {
             if self.may_have_stores() || self.get_state().pages.find_oldest_fill_time().is_some() {
-                self.wait_for_end_of_turn().await;
+                self.wait_for_end_time(|state, recall_time| state.turns.get_end_time(recall_time)).await;
             }
         } else if !self.get_state().size.may_write_continue() && !self.get_state().size.may_truncation_continue() {
             return None;
@@ -38,9 +40,10 @@ impl Node {
         Some(inode_lock)
     }
 
-    async fn wait_for_end_of_turn(&self) {
+    /// `get_end_time` gets the time of this call.
+    async fn wait_for_end_time(&self, get_end_time: fn(&NodeState, Duration) -> Duration) {
         let recall_time = self.get_time();
-        let get_delay = || self.get_state().turns.get_end_time(recall_time).saturating_sub(self.get_time());
+        let get_delay = || get_end_time(&self.get_state(), recall_time).saturating_sub(self.get_time());
         while !get_delay().is_zero() {
             self.get_runtime().sleep(get_delay()).await;
         }

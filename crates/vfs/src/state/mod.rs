@@ -1,5 +1,6 @@
 //! Pure state machines. They neither wait nor call the kernel, and are `Send + Sync`.
 
+pub mod bursts;
 pub mod handle_id;
 pub mod node_table;
 pub mod padding;
@@ -16,6 +17,7 @@ pub const UNKNOWN_THREAD: u32 = 0;
 /// What the mount knows about the kernel's state of an open node.
 #[derive(Default)]
 pub struct NodeState {
+    pub bursts: bursts::Bursts,
     pub padding: padding::Padding,
     pub pages: pages::PageState,
     pub readers: readers::Readers,

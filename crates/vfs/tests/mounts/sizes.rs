@@ -26,6 +26,26 @@ fn append_of_several_requests_stays_whole_beside_other_mounts() {
 }
 
 #[test]
+fn mounts_that_keep_appending_get_many_lines_into_each_turn() {
+    const LINE_COUNT: usize = 400;
+    run_test(b"", async |fixture| {
+        let append_lines = async |byte| {
+            let log = fixture.open_on_new_mount(APPEND).await;
+            for _ in 0..LINE_COUNT {
+                log.write_at(0, &[byte]).await.unwrap();
+            }
+            log.close().await.unwrap();
+        };
+        join_all([1, 2, 3, 4].map(append_lines)).await;
+        let content = fixture.read_saved_content().await;
+        assert_eq!(content.len(), 4 * LINE_COUNT);
+        // Each line would otherwise have a turn. Nobody keeps the delegation for all of theirs.
+        let turn_count = content.chunk_by(u8::eq).count();
+        assert!((40..=400).contains(&turn_count), "{turn_count} turns");
+    });
+}
+
+#[test]
 fn reader_gets_no_zeros_beside_appends_and_truncations() {
     for is_same_mount in [false, true] {
         run_test(b"", async |fixture| {

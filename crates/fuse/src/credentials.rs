@@ -7,7 +7,10 @@
 //! for reading, so those first try the primary credentials, unless the same user has needed more before.
 
 use std::cell::RefCell;
+use std::fs::File;
+use std::io;
 use std::ops::Range;
+use std::os::unix::fs::FileExt;
 use std::sync::LazyLock;
 
 use pandofs_client::{Capabilities, Client, Credentials, Error, MappedIds, NamespaceError};
@@ -16,6 +19,12 @@ use pandofs_runtime::HashSet;
 use crate::context::Context;
 
 const MAX_USER_COUNT: usize = 4096;
+const STATUS_FILE_COUNT: usize = 32;
+
+thread_local! {
+    /// The `status` files of recent callers, with their thread ids. Opening one costs as much as reading it.
+    static STATUS_FILES: RefCell<[Option<(u32, File)>; STATUS_FILE_COUNT]> = RefCell::default();
+}
 
 static OWN_UID_MAP: LazyLock<String> = LazyLock::new(|| read_process_file("self", "uid_map"));
 
@@ -51,7 +60,7 @@ impl Context {
 /// Completes the primary `credentials` of a thread. One that cannot be found in `/proc`, as in another PID namespace, has no others.
 pub(crate) fn read_credentials(mut credentials: Credentials, thread_id: u32) -> Credentials {
     let thread = thread_id.to_string();
-    let status = read_process_file(&thread, "status");
+    let status = read_status(thread_id);
     credentials.groups = list_fields(&status, "Groups:").filter_map(|group| group.parse().ok()).collect();
     let bits = list_fields(&status, "CapEff:").find_map(|digits| u64::from_str_radix(digits, 16).ok()).unwrap_or(0);
     // With another file system uid, the kernel acts under credentials that `/proc` does not show, as for overlayfs.
@@ -75,7 +84,26 @@ pub(crate) fn read_process_credentials(process_id: u32) -> Option<Credentials> {
 }
 
 pub(crate) fn read_process_file(process: &str, name: &str) -> String {
-    String::from_utf8_lossy(&std::fs::read(format!("/proc/{process}/{name}")).unwrap_or_default()).into_owned()
+    File::open(format!("/proc/{process}/{name}")).and_then(|file| read_text(&file)).unwrap_or_default()
+}
+
+/// An open file stays bound to its thread, so reading it fails once that has exited, even if another has got its id.
+fn read_status(thread_id: u32) -> String {
+    STATUS_FILES.with_borrow_mut(|files| {
+        let slot = &mut files[thread_id as usize % STATUS_FILE_COUNT];
+        let text = slot.as_ref().filter(|(id, _)| *id == thread_id).and_then(|(_, file)| read_text(file).ok());
+        let reopen = || read_text(&slot.insert((thread_id, File::open(format!("/proc/{thread_id}/status"))?)).1);
+        text.map_or_else(reopen, Ok).unwrap_or_default()
+    })
+}
+
+/// `/proc` generates the text anew for each read from the start.
+fn read_text(file: &File) -> io::Result<String> {
+    let (mut bytes, mut buffer) = (Vec::new(), [0; 4096]);
+    while let length @ 1.. = file.read_at(&mut buffer, bytes.len() as u64)? {
+        bytes.extend_from_slice(&buffer[..length]);
+    }
+    Ok(String::from_utf8_lossy(&bytes).into_owned())
 }
 
 pub(crate) fn list_fields<'a>(status: &'a str, label: &str) -> impl Iterator<Item = &'a str> {
@@ -101,6 +129,23 @@ mod tests {
         let status = "Name:\tGroups: 0\nGid:\t5\t5\t5\t5\nGroups:\t4 27 1000 \nNStgid:\t9\n";
         assert_eq!(Vec::from_iter(list_fields(status, "Groups:")), ["4", "27", "1000"]);
         assert_eq!(list_fields("Name:\tsh\nGroups:\t \n", "Groups:").count(), 0);
+    }
+
+    #[test]
+    fn an_open_status_file_shows_later_changes_and_the_exit() {
+        let read_names = || {
+            let thread_id = nix::unistd::gettid().as_raw() as u32;
+            [c"first", c"second"].map(|name| {
+                nix::sys::prctl::set_name(name).unwrap();
+                String::from_iter(list_fields(&read_status(thread_id), "Name:"))
+            })
+        };
+        assert_eq!(std::thread::spawn(read_names).join().unwrap(), ["first", "second"]);
+
+        let mut child = std::process::Command::new("cat").stdin(std::process::Stdio::piped()).spawn().unwrap();
+        assert_ne!(read_status(child.id()), "");
+        child.wait().unwrap();
+        assert_eq!(read_status(child.id()), "");
     }
 
     #[test]

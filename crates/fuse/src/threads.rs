@@ -1,6 +1,8 @@
-//! What `/proc` tells about the threads that call the mount.
+//! What the kernel tells about the threads that call the mount.
 
 use std::time::Duration;
+
+use nix::unistd::{Pid, getsid};
 
 use crate::credentials::{list_fields, read_process_file};
 
@@ -30,4 +32,10 @@ pub(crate) fn read_thread_state(thread_id: u32) -> ThreadState {
 /// `None` if the thread has exited, or is in another PID namespace.
 pub(crate) fn read_process_id(thread_id: u32) -> Option<u32> {
     list_fields(&read_process_file(&thread_id.to_string(), "status"), "Tgid:").next()?.parse().ok()
+}
+
+/// `None` if the thread has exited, or if it or the leader of its session is in another PID namespace.
+pub(crate) fn find_session_id(thread_id: u32) -> Option<u32> {
+    let session = getsid(Some((thread_id != 0).then(|| Pid::from_raw(thread_id as i32))?)).ok()?;
+    Some(session.as_raw() as u32).filter(|&id| id != 0)
 }

@@ -45,7 +45,7 @@ struct HelperArguments {
     source: String,
     #[arg(value_name = "MOUNTPOINT")]
     mount_point: OsString,
-    /// cluster=DIR [default: /etc/pandofs], log_file=FILE, hard, timeout=SECONDS, squash_root, no_cache, inode32, ro or noexec
+    /// cluster=DIR [default: /etc/pandofs], log_file=FILE, hard, timeout=SECONDS, squash_root, no_cache, inode32, write_order=SCOPE, ro or noexec
     #[arg(short, value_delimiter = ',')]
     options: Vec<String>,
     /// Ignore unknown options
@@ -89,6 +89,7 @@ pub fn translate_option(option: &str, is_sloppy: bool) -> Result<Option<String>,
         ("squash_root", "") => "--squash-root".into(),
         ("no_cache", "") => "--no-cache".into(),
         ("inode32", "") => "--inode32".into(),
+        ("write_order", scope) => format!("--write-order={scope}"),
         ("ro", "") => "--read-only".into(),
         ("noexec", "") => "--no-exec".into(),
         (name, _) if ACCESS_TIME_OPTIONS.contains(&name) => {
@@ -97,8 +98,7 @@ pub fn translate_option(option: &str, is_sloppy: bool) -> Result<Option<String>,
         }
         (name, _) if IGNORED_OPTIONS.contains(&name) || name.starts_with("x-") || is_sloppy => return Ok(None),
         _ => {
-            let expected =
-                "cluster=DIR, log_file=FILE, hard, timeout=SECONDS, squash_root, no_cache, inode32, ro or noexec";
+            let expected = "cluster=DIR, log_file=FILE, hard, timeout=SECONDS, squash_root, no_cache, inode32, write_order=SCOPE, ro or noexec";
             return Err(format!("the option {option:?} is not supported; expected {expected}"));
         }
     }))

@@ -15,6 +15,7 @@ use tokio::sync::{Mutex, Notify};
 use super::acquisition::Caller;
 use super::location::Origin;
 use super::lock_table::LockGroup;
+use super::order_scope::OrderScope;
 use super::outdated_handles::FormerBase;
 use super::shared_file::SharedBuffer;
 use super::state::{AccessEvent, FileState, Level};
@@ -33,6 +34,8 @@ pub(super) struct Buffer {
     pub shared: Arc<SharedBuffer>,
     pub editor: FileEditor,
     pub origin: Origin,
+    /// The sessions that have used a handle.
+    pub order_scope: RefCell<OrderScope>,
     /// Those to which an outdated handle can return.
     pub former_bases: RefCell<Vec<FormerBase>>,
     /// Replaced only while it is [idle](LockGroup::is_idle).
@@ -127,6 +130,7 @@ impl Buffer {
             editor,
             origin: Origin::new(client, &file),
             locks: RefCell::new(table.find_buffer(inode).map(|other| other.get_locks()).unwrap_or_default()),
+            order_scope: RefCell::default(),
             former_bases: RefCell::default(),
             caches: RefCell::default(),
             watch_session: Cell::new(None),

@@ -164,7 +164,7 @@ impl File {
             self.save_edits(caller, false).await?;
             Box::pin(self.compact_private_edits()).await?;
         } else if !self.has_unsaved_edits() && client.is_transaction_full() {
-            client.wait_for_barrier(Barrier::for_change(None).with_stores(false)).await?;
+            client.wait_for_barrier(Barrier::for_change(None).with_stores(false).with_all_sessions()).await?;
         }
         if adds_bytes { client.wait_for_data(buffer.editor.wait_for_capacity()).await } else { Ok(()) }
     }

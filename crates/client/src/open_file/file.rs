@@ -30,6 +30,7 @@ impl File {
     pub(super) fn new(client: &Client, buffer: Rc<Buffer>, access: AccessMask) -> Self {
         let id = client.shared.open_files.allocate_ticket();
         buffer.lock_state().insert_handle(id, access, client.credentials.uid);
+        buffer.record_user_thread(client.thread);
         client.start_lease_renewals();
         buffer.last_opener.replace(Caller { client: client.clone(), mask: access });
         Self {
@@ -71,6 +72,7 @@ impl File {
 
     /// Makes the calls that start from now on those of `thread`, for a handle that several threads share.
     pub fn set_thread(&self, thread: ThreadId) {
+        self.buffer.record_user_thread(thread);
         self.thread.set(thread);
     }
 

@@ -12,10 +12,10 @@ use pandofs_runtime::HashMap;
 use pandofs_transport::ShardId;
 use tokio::sync::{Notify, oneshot};
 
-use super::ClientTimeouts;
 use super::buffer::Buffer;
 use super::session::Session;
 use super::shared_file::EditCounter;
+use super::{ClientTimeouts, SessionLookup};
 use crate::DEFAULT_CALL_TIMEOUT;
 use crate::file_clock::FileClock;
 use crate::hints::InodeCache;
@@ -53,6 +53,7 @@ pub(crate) struct OpenFiles {
     /// Set once any handle has had a page cache.
     pub(super) uses_page_caches: Cell<bool>,
     pub(super) is_same_process: OnceCell<ProcessComparison>,
+    pub(super) find_session: OnceCell<SessionLookup>,
     pub(super) description: RefCell<String>,
     pub(super) sessions: RefCell<BTreeMap<ShardId, Rc<Session>>>,
 }
@@ -79,6 +80,7 @@ impl OpenFiles {
             is_store_commit_scheduled: Cell::new(false),
             uses_page_caches: Cell::new(false),
             is_same_process: OnceCell::new(),
+            find_session: OnceCell::new(),
             sessions: RefCell::default(),
             description: RefCell::default(),
         }

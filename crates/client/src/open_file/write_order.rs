@@ -1,7 +1,8 @@
 //! Commits the unsaved edits of all files before, or together with, a change that others can see.
 //!
 //! If a program writes two files in turn, each has edits that depend on the other's. So they are committed in one transaction.
-//! A client has one such transaction in flight, which its callers share.
+//! A client has one such transaction in flight, which its callers share. With a [limited order](super::order_scope), each
+//! group of sessions has one.
 //!
 //! A file is *stalled* if its commit has failed or is slow. It then delays only the changes of the users who have had it open
 //! since its edits, and *blocks* their later edits of other files. A *probe* tests whether it can be saved again.
@@ -28,6 +29,7 @@ pub(crate) struct Barrier {
     goal: Goal,
     /// Not set for an edit, for which the kernel can have locked pages.
     collects_stores: bool,
+    covers_all_sessions: bool,
 }
 
 enum Goal {
@@ -40,21 +42,29 @@ enum Goal {
 }
 
 impl Barrier {
+    fn new(goal: Goal) -> Self {
+        Self { goal, collects_stores: true, covers_all_sessions: false }
+    }
+
     pub(crate) fn for_change(uid: Option<u32>) -> Self {
-        Self { goal: Goal::Change(uid), collects_stores: true }
+        Self::new(Goal::Change(uid))
     }
 
     pub(super) fn for_save(buffer: &Rc<Buffer>) -> Self {
-        Self { goal: Goal::Save(buffer.clone()), collects_stores: true }
+        Self::new(Goal::Save(buffer.clone()))
     }
 
     /// With [`Disposition::Return`], the buffer must be suspended and have no pages.
     pub(super) fn for_recall(buffer: &Rc<Buffer>, disposition: Disposition) -> Self {
-        Self { goal: Goal::Recall(buffer.clone(), disposition), collects_stores: true }
+        Self::new(Goal::Recall(buffer.clone(), disposition))
     }
 
     pub(super) fn with_stores(self, collects_stores: bool) -> Self {
         Self { collects_stores, ..self }
+    }
+
+    pub(super) fn with_all_sessions(self) -> Self {
+        Self { covers_all_sessions: true, ..self }
     }
 
     fn get_target(&self) -> Option<&Rc<Buffer>> {
@@ -137,7 +147,7 @@ impl DirtyFile {
 impl Client {
     /// Collects the stores to all mappings, and commits the edits of all open files, as `syncfs` does.
     pub async fn commit_all(&self) -> Result<(), Error> {
-        self.wait_for_barrier(Barrier { goal: Goal::AllFiles, collects_stores: true }).await
+        self.wait_for_barrier(Barrier::new(Goal::AllFiles).with_all_sessions()).await
     }
 
     /// Saves the edits on which a rename by this user would depend.
@@ -174,7 +184,7 @@ impl Client {
         let (last_number, start_time) = (table.counter.allocate_number(), runtime.get_monotonic_time());
         let (mut attempt_count, mut retry_deadline) = (0, None);
         loop {
-            let files = self.list_dirty_files();
+            let files = self.list_ordered_files(barrier);
             let [mut members, required] = barrier
                 .plan_commit(&files, last_number)
                 .map(|files| Vec::from_iter(files.into_iter().map(|file| file.buffer.clone())));
@@ -195,8 +205,9 @@ impl Client {
             if members.iter().any(|buffer| barrier.get_target().is_none_or(|target| target.id != buffer.id)) {
                 self.shared.chunks.shorten_upload_queue();
             }
-            let is_busy = !is_saved && table.transaction_slot.borrow().strong_count() > 0
-                || members.iter().any(|buffer| buffer.is_committing.get());
+            let is_busy =
+                !is_saved && table.find_session.get().is_none() && table.transaction_slot.borrow().strong_count() > 0
+                    || members.iter().any(|buffer| buffer.is_committing.get());
             if members.is_empty() || is_busy {
                 let change = table.commits_changed.notified();
                 pauses = None;
@@ -230,7 +241,7 @@ impl Client {
     fn start_planned_transaction(&self, barrier: &Barrier, members: Vec<Rc<Buffer>>, last_number: Option<u64>) -> bool {
         let table = &self.shared.open_files;
         table.counter.pause_other_threads();
-        let files = self.list_dirty_files();
+        let files = self.list_ordered_files(barrier);
         let is_current = last_number.is_none_or(|number| barrier.plan_commit(&files, number)[0].len() == members.len());
         if is_current {
             let members =
@@ -260,6 +271,19 @@ impl Client {
         let [members, _] = barrier.plan_commit(files, shared_number);
         let is_prompt = members.iter().all(|file| file.first_number <= last_number || !is_delaying(file));
         is_prompt.then(|| members.into_iter().map(|file| file.buffer.clone()).collect())
+    }
+
+    /// The dirty files on whose edits the call of `barrier` can depend, in the order of their first edits.
+    fn list_ordered_files(&self, barrier: &Barrier) -> Vec<DirtyFile> {
+        let mut files = self.list_dirty_files();
+        let scope = match barrier.get_target() {
+            _ if barrier.covers_all_sessions => return files,
+            Some(target) => target.order_scope.borrow().clone(),
+            None => self.shared.open_files.find_order_scope(self.thread),
+        };
+        scope.retain_related(&mut files, |file| &file.buffer);
+        files.sort_by_key(|file| file.first_number);
+        files
     }
 
     /// In the order of their first edits.

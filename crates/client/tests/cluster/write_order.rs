@@ -248,3 +248,31 @@ fn calls_that_wait_for_a_commit_share_the_next_one() {
         assert_eq!(times.len(), 2);
     });
 }
+
+/// Each thread is a session, and that of [`ThreadId::UNKNOWN`] is unknown.
+#[test]
+fn a_limited_order_covers_the_sessions_that_share_files() {
+    run_test(1, async |fixture| {
+        let (client, other) = (fixture.create_client(AUSTIN), fixture.create_client(AUSTIN));
+        client.limit_write_order(Box::new(|thread| Some(thread.0).filter(|&id| id != 0)));
+        let [writer, reader, unrelated] = [WRITER, CHILD, UNRELATED].map(|thread| client.with_thread(thread));
+        let files = [create_log(&writer, "a").await, create_log(&writer, "b").await, create_log(&unrelated, "c").await];
+        let read_sizes = async || join_all(["a", "b", "c"].map(|name| get_size(&other, name))).await;
+        let append_lines = async || join_all(files.iter().map(async |file| file.append(b"x").await.unwrap())).await;
+        let create_marker = async |client: &Client, name: &[u8]| {
+            client.create_file(Inode::ROOT, name, 0o644, b"").await.unwrap();
+            read_sizes().await
+        };
+        append_lines().await;
+        assert_eq!(create_marker(&reader, b"1").await, [0, 0, 0]);
+        assert_eq!(create_marker(&writer, b"2").await, [1, 1, 0]);
+        append_lines().await;
+        drop(open_path(&reader, "a/log", OpenOptions::READ).await);
+        assert_eq!(create_marker(&reader, b"3").await, [2, 2, 0]);
+        append_lines().await;
+        files[2].sync().await.unwrap();
+        assert_eq!(read_sizes().await, [2, 2, 3]);
+        append_lines().await;
+        assert_eq!(create_marker(&client, b"4").await, [4, 4, 4]);
+    });
+}

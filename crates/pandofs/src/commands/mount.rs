@@ -7,7 +7,7 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
-use clap::Args;
+use clap::{Args, ValueEnum};
 use nix::unistd::{Pid, setpgid};
 use pandofs_client::{Client, Credentials, HARD_CALL_TIMEOUT, Inode};
 use pandofs_cluster_config::ClusterDirectory;
@@ -71,6 +71,9 @@ pub struct MountCommand {
     /// have the same inode number
     #[arg(long)]
     inode32: bool,
+    /// Whose unsaved writes a change saves first
+    #[arg(long, value_name = "SCOPE", default_value = "mount")]
+    write_order: WriteOrder,
     /// Let calls wait until the site answers again, however long that takes. A fatal signal ends the wait
     #[arg(long, overrides_with = "timeout")]
     hard: bool,
@@ -80,6 +83,14 @@ pub struct MountCommand {
     /// An existing directory
     #[arg(value_name = "MOUNTPOINT")]
     mount_point: PathBuf,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, ValueEnum)]
+enum WriteOrder {
+    /// Those of all processes of the mount
+    Mount,
+    /// Those in the files that its own session has opened, so that no job waits for the large writes of another
+    Session,
 }
 
 impl MountCommand {
@@ -122,6 +133,7 @@ impl MountCommand {
             is_root_squashed: !is_root_trusted,
             is_uncached: self.no_cache,
             is_32_bit: self.inode32,
+            orders_by_session: self.write_order == WriteOrder::Session,
         };
         let identity = Identity::Client { site, is_root_trusted };
         run_with_router(cluster, identity, async |router| {
@@ -147,6 +159,7 @@ impl MountCommand {
             ("--no-exec", self.no_exec),
             ("--no-cache", self.no_cache),
             ("--inode32", self.inode32),
+            ("--write-order=session", self.write_order == WriteOrder::Session),
             ("--hard", self.hard),
         ];
         let flags = flags.into_iter().filter_map(|(flag, is_set)| is_set.then_some(flag));

@@ -27,7 +27,7 @@ fn the_helper_mounts_with_its_options_and_refuses_unknown_ones() {
         findmnt --noheadings --raw --output source,fstype,vfs-options --mountpoint mnt"#;
     let expected = r#"error: mount.fuse.pandofs: the source is "austin"; expected pandofs:SITE
 2
-error: mount.fuse.pandofs: the option "suid" is not supported; expected cluster=DIR, log_file=FILE, hard, timeout=SECONDS, squash_root, no_cache, inode32, ro or noexec
+error: mount.fuse.pandofs: the option "suid" is not supported; expected cluster=DIR, log_file=FILE, hard, timeout=SECONDS, squash_root, no_cache, inode32, write_order=SCOPE, ro or noexec
 2
 error: mount.fuse.pandofs: the option "relatime" is not supported: PandoFS keeps no atime, so reading a file never changes its access time; use noatime
 2

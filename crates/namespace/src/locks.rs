@@ -10,6 +10,7 @@
 //! | creation | which directories `mkdir` has given one name in one parent | | `mkdir`, a change of access class, and merges that place one there |
 //! | path | an `Unlinked` row, which readers access under the group lock | | every change |
 //! | path change | the `PathChange` and `SearchAccess` rows of a directory | merges that search there | a local move to another parent, or change of who can search it |
+//! | barrier change | nothing: no move passes its holder below the directory | a merge that can change who reaches the directory | |
 //! | departure | which directories have left which parent | a local move to another parent | a merge that checks all departures |
 //! | policy | the `Policy` rows of a fileset on one shard | a call in the fileset, on its coordinator | every change |
 //! | move log | the `LoggedMove` and `LoggedMoveCount` rows | | merges that log a move |
@@ -44,6 +45,10 @@ pub(crate) fn get_directory_lock(inode: Inode) -> LockId {
 
 pub(crate) fn get_path_change_lock(inode: Inode) -> LockId {
     compose_lock(30, inode, 0)
+}
+
+pub(crate) fn get_barrier_change_lock(inode: Inode) -> LockId {
+    compose_lock(37, inode, 0)
 }
 
 pub(crate) fn get_policy_lock(fileset: pandofs_crdt::FilesetId) -> LockId {

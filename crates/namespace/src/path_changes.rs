@@ -1,6 +1,7 @@
 //! The [`PathChange`]s with which an unmerged operation can race, as `PathChange` rows of the topology shard.
 //!
-//! The transaction that makes or merges a change writes its row. A local one holds the path change lock of its directory.
+//! The transaction that makes or merges a change writes its row. A local one holds the path change lock of its directory,
+//! unless it [passes a merge](crate::passing_moves).
 //! Each replica indexes the rows in memory, and the leader deletes them once they are stable.
 
 use std::collections::BTreeMap;

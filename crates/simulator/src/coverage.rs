@@ -60,6 +60,7 @@ pub const PROBES: &[(&str, u64)] = &[
     ("namespace.member_split_by_merge", 200),
     ("namespace.merge_opposes_pending_move", 2000),
     ("namespace.move_opposes_pending_move", 2000),
+    ("namespace.move_passed_merge", 1000),
     ("namespace.name_group_merged_twice", 200),
     ("namespace.ownerships_requested", 200),
     ("namespace.partition_read_shared", 2000),

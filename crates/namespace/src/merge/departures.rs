@@ -9,8 +9,9 @@
 //! The merge takes the shared path change lock of each directory above a departure of the cut, and of those that it walks down to. The
 //! search continues from those that a local call has changed meanwhile, until it needs no further lock. So a local change there either
 //! precedes the end of the search, which has its row, or follows the merge, and acts on the merged tree. A local departure elsewhere
-//! removes only barriers that its call could see.
+//! removes only barriers that its call could see, and one that gains no barrier can [pass the merge](crate::passing_moves).
 
+use std::collections::hash_map::Entry;
 use std::ops::ControlFlow;
 use std::{mem, slice};
 
@@ -25,7 +26,7 @@ use pandofs_transport::SiteId;
 use super::merged_tree::MergedTree;
 use super::topology::Draft;
 use crate::application::NodeState;
-use crate::locks::{DEPARTURE_LOCK, get_path_change_lock};
+use crate::locks::{DEPARTURE_LOCK, get_barrier_change_lock, get_path_change_lock};
 use crate::path_changes::{CheckState, PathChangeKey, write_path_change};
 use crate::search_access::write_search_access;
 use crate::topology_worker::JobTopology;
@@ -57,7 +58,8 @@ pub(super) async fn find_relocations(
     }
     let (sites, max_inline_count) = (Vec::from_iter(state.list_sites()), state.get_max_inline_regrouping_count());
     let mut search = Search { draft: mem::take(draft), changes, max_inline_count, ..Search::default() };
-    let mut cut = Some((sites, accesses));
+    let (mut cut, mut start_count) = (Some((sites, accesses)), 0);
+    state.passing_moves.wait_for_moves(step).await?;
     let (findings, writes) = loop {
         let cut = cut.take();
         let continue_search = move |copy: &mut JobTopology| {
@@ -85,6 +87,9 @@ pub(super) async fn find_relocations(
             search.max_inline_count = usize::MAX;
         }
         step.lock_set(locks).await?;
+        if mem::replace(&mut start_count, search.starts.len()) < start_count {
+            state.passing_moves.wait_for_moves(step).await?;
+        }
     };
     probe!("namespace.departures_compared" if findings.compared_count > 0);
     count!("merges.compared_departures", findings.compared_count);
@@ -110,8 +115,11 @@ struct Search {
     /// The downward walk is replaced by a check of all departures once it has visited this many more directories than there are.
     extra_visit_count: usize,
     has_all_departures: bool,
-    /// The directories that are locked together with their ancestors.
-    upward: HashSet<Inode>,
+    starts: HashSet<Inode>,
+    /// The directories that are locked together with their ancestors, each with the computation that has asked for that. A move of one
+    /// that commits after the next computation has passed the merge, and has locked its new ancestors itself.
+    upward: HashMap<Inode, usize>,
+    computation_count: usize,
     locked: HashSet<Inode>,
     new_locks: Vec<(LockId, LockMode)>,
     writes: WriteBatch,
@@ -168,7 +176,7 @@ impl Search {
             write_search_access(directory, access, &mut |write| self.writes.push(write));
             if access.is_none() {
                 self.lock_directory(directory);
-                self.downward.add_directory(directory);
+                self.add_start(directory);
             }
         }
         self.extra_visit_count = self.max_inline_count + self.changes.len();
@@ -177,6 +185,7 @@ impl Search {
 
     /// Returns the locks that the job needs and has not been given before.
     fn visit_directories(&mut self, copy: &JobTopology) -> LockSet {
+        self.computation_count += 1;
         if self.is_started {
             self.add_local_changes(copy);
         } else if copy.path_changes.get_marked_count() <= self.max_inline_count {
@@ -210,18 +219,21 @@ impl Search {
         };
         for change in Vec::from_iter(draft.get_effects().unions.iter().filter(changes_access)) {
             self.tree.set_access(change.inode, Some(SearchAccess::Unknown));
-            self.downward.add_directory(change.inode);
+            self.add_start(change.inode);
         }
         for (directory, parent) in draft.list_merged_parents() {
             let previous = copy.topology.get_parent(directory).filter(|&previous| previous != parent);
-            if previous.is_some_and(|previous| self.tree.can_exclude_more(copy, parent, previous)) {
-                self.downward.add_directory(directory);
+            let differs = |previous| {
+                self.tree.can_exclude_more(copy, parent, previous) || self.tree.can_exclude_more(copy, previous, parent)
+            };
+            if previous.is_some_and(differs) {
+                self.add_start(directory);
             }
         }
         for relocation in draft.list_relocations() {
             relocation.sources.iter().for_each(|&source| self.lock_ancestors(copy, source));
             if self.is_relocation_exposing(copy, relocation) {
-                self.downward.add_directory(relocation.inode);
+                self.add_start(relocation.inode);
             }
         }
         self.draft = draft;
@@ -248,13 +260,13 @@ impl Search {
                 continue;
             }
             let is_reached = |parent| self.has_all_departures || self.downward.reached.contains(&parent);
-            let (has_left_walk, is_above) =
-                (key.former_parent.is_some_and(is_reached), self.upward.remove(&key.directory));
+            let has_left_walk = key.former_parent.is_some_and(is_reached);
+            let is_above = self.upward.get(&key.directory).is_some_and(|&count| count + 1 >= self.computation_count);
             if has_left_walk {
                 self.add_candidate(Candidate::Stored(key));
             }
-            if is_above {
-                self.lock_ancestors(copy, key.directory);
+            if is_above && let Some(parent) = self.tree.get_parent(copy, key.directory) {
+                self.lock_ancestors(copy, parent);
             }
             if (has_left_walk || is_above) && self.check_stored_change(copy, key) {
                 self.tree.clear_cache();
@@ -268,7 +280,7 @@ impl Search {
         let parents = self.tree.get_parent(copy, key.directory).zip(key.former_parent);
         let has_gained = parents.is_none_or(|(parent, former)| self.tree.can_exclude_more(copy, parent, former));
         if has_gained {
-            self.downward.add_directory(key.directory);
+            self.add_start(key.directory);
         }
         if self.is_exposing(copy, key) {
             self.add_candidate(Candidate::Stored(key));
@@ -304,7 +316,15 @@ impl Search {
     /// A race passes on to the departures below its directory, and can make that a barrier.
     fn add_candidate(&mut self, candidate: Candidate) {
         if self.candidates.insert(candidate) && self.can_race(candidate) && !self.has_all_departures {
-            self.downward.add_directory(self.get_key(candidate).directory);
+            self.add_start(self.get_key(candidate).directory);
+        }
+    }
+
+    /// For a directory whose barriers can have changed.
+    fn add_start(&mut self, directory: Inode) {
+        self.downward.add_directory(directory);
+        if self.starts.insert(directory) {
+            self.new_locks.push((get_barrier_change_lock(directory), LockMode::Shared));
         }
     }
 
@@ -318,7 +338,10 @@ impl Search {
         let (mut next, mut members) = (Some(start), Vec::new());
         while let Some(directory) = next.or_else(|| members.pop()) {
             next = None;
-            if directory != Inode::ROOT && self.upward.insert(directory) {
+            if directory != Inode::ROOT
+                && let Entry::Vacant(entry) = self.upward.entry(directory)
+            {
+                entry.insert(self.computation_count);
                 self.lock_directory(directory);
                 members.extend(copy.topology.get_members(&directory).iter().filter(|&&member| member != directory));
                 next = self.tree.get_parent(copy, directory);

@@ -20,8 +20,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{CallResult, Mutation};
 use crate::application::NodeState;
-use crate::locks::{get_directory_lock, get_token_lock};
-use crate::path_changes::lock_path_change;
+use crate::locks::{DEPARTURE_LOCK, get_directory_lock, get_path_change_lock, get_token_lock};
 use crate::pending_moves::find_possible_ancestor;
 use crate::rows::decode_stored;
 use crate::service::Failure;
@@ -43,21 +42,32 @@ impl ExcerptRequest {
     fn is_move(&self) -> bool {
         self.source_parent.is_some() && self.target_parent.is_some()
     }
+
+    fn is_departure(&self) -> bool {
+        self.is_move() && self.source_parent != self.target_parent
+    }
 }
 
 #[derive(Serialize, Deserialize)]
 struct ExcerptReply {
     record: Option<DirectoryRecord>,
     horizon: u64,
+    /// Whether the call has the path change lock of its departure, or [needs none](crate::passing_moves).
+    covers_departure: bool,
 }
 
 pub(super) struct Excerpt {
     request: ExcerptRequest,
     pub topology: Topology,
     pub horizon: u64,
+    covers_departure: bool,
 }
 
 impl Excerpt {
+    pub fn covers_departure(&self, directory: Inode) -> bool {
+        self.covers_departure && directory == self.request.directory
+    }
+
     pub fn covers_lock(&self, lock: TopologyLock) -> bool {
         match lock {
             TopologyLock::Read(inode) => self.request.list_parents().any(|parent| parent == inode),
@@ -77,8 +87,8 @@ impl Mutation<'_, '_> {
         let tokens = request.list_parents().map(|parent| (parent, LockMode::Shared)).chain(own_token);
         let token_locks = tokens.map(|(inode, mode)| transaction.lock(shard, get_token_lock(inode), mode));
         let mut token_locks = token_locks.fold(Ok(()), Result::and);
-        if request.is_move() && request.source_parent != request.target_parent {
-            token_locks = lock_path_change(transaction, request.directory, true).and(token_locks);
+        if request.is_departure() {
+            token_locks = transaction.lock(shard, DEPARTURE_LOCK, LockMode::Shared).and(token_locks);
         }
         let lock = get_directory_lock(request.directory);
         let mut reply = token_locks.and(transaction.compute_value(
@@ -90,12 +100,12 @@ impl Mutation<'_, '_> {
         for parent in [request.source_parent, request.target_parent].into_iter().flatten() {
             reply = self.lock_home_header(parent, LockMode::Shared).and(reply);
         }
-        let Some(ExcerptReply { record, horizon }) = decode_stored(&reply?) else {
+        let Some(ExcerptReply { record, horizon, covers_departure }) = decode_stored(&reply?) else {
             probe!("namespace.excerpt_refused");
             return Err(Failure::Redirect(Redirect::Topology));
         };
         let topology = Topology::create_excerpt(request.directory, record.as_ref(), request.list_parents());
-        self.excerpt = Some(Box::new(Excerpt { request, topology, horizon }));
+        self.excerpt = Some(Box::new(Excerpt { request, topology, horizon, covers_departure }));
         Ok(())
     }
 }
@@ -114,16 +124,31 @@ pub(super) fn serve_excerpt(
             |start| find_possible_ancestor(topology, start, |lock| pending.get_value(lock), |each, _| is_match(each));
         // An unknown pending parent refuses a move, and does not concern the other calls.
         let find_committed = |start| topology.list_ancestors(start).find(|&each| is_match(each));
-        request.list_parents().chain([directory]).find_map(find_committed).or_else(|| find(target_parent?).ok()?)
+        request
+            .list_parents()
+            .chain([directory])
+            .find_map(find_committed)
+            .or_else(|| find(target_parent?).ok()?)
+            .or_else(|| find(request.is_departure().then_some(directory)?).ok()?)
     });
     let topology = topology.filter(|topology| has_space && is_excerpt_sufficient(topology, request, pending));
+    let covers_departure =
+        topology.as_ref().zip(target_parent).filter(|_| request.is_departure()).is_some_and(|(topology, target)| {
+            pending.try_lock(get_path_change_lock(directory))
+                || state.passing_moves.try_pass(
+                    (topology, &state.get_table(ShardId::TOPOLOGY)),
+                    pending,
+                    directory,
+                    target,
+                )
+        });
     let record = topology.map(|topology| topology.get_record(directory));
     let reply = record.map(|mut record| {
         pending.set_value(get_directory_lock(directory), target_parent.and_then(|parent| NonZeroU64::new(parent.0)));
         if let Some(record) = &mut record {
             state.prune_directory(directory, record);
         }
-        ExcerptReply { record, horizon: store.shards.get_horizon() }
+        ExcerptReply { record, horizon: store.shards.get_horizon(), covers_departure }
     });
     encode(&reply)
 }

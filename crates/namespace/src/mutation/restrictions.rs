@@ -62,7 +62,10 @@ impl Mutation<'_, '_> {
         }
         let context = self.create_operation_context(operation, plan);
         for change in context.iter().flat_map(|context| PathChange::list_from_operation(operation, context)) {
-            lock_path_change(self.transaction, change.directory, change.former_parent.is_some())?;
+            let is_departure = change.former_parent.is_some();
+            if !is_departure || !self.excerpt.as_ref().is_some_and(|each| each.covers_departure(change.directory)) {
+                lock_path_change(self.transaction, change.directory, is_departure)?;
+            }
             write_path_change(PathChangeKey::new(&change), CheckState::Unchecked, &mut |write| {
                 self.transaction.write(ShardId::TOPOLOGY, write)
             });

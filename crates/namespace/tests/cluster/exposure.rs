@@ -1,5 +1,6 @@
 //! Races that take a file or directory out of a private directory.
 
+use std::cell::Cell;
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -8,10 +9,10 @@ use pandofs_crdt::testing::parse_command;
 use pandofs_fsck::check_cluster;
 use pandofs_namespace::NamespaceOptions;
 use pandofs_protocol::{AttributeChanges, ConflictKind, Error, Inode, Ownership};
-use pandofs_runtime::probe::set_observer;
+use pandofs_runtime::probe::{ARE_PROBES_ENABLED, set_observer};
 use pandofs_runtime_sim::Simulation;
 use pandofs_server::{NodeOptions, SimulatedCluster};
-use pandofs_transport::{Layout, SiteId};
+use pandofs_transport::{Layout, ShardId, SiteId};
 
 use crate::scenarios::run_command;
 use crate::session::{Session, to_text};
@@ -282,6 +283,55 @@ fn call_during_a_merge_either_follows_it_or_races_it() {
             let local = Session::open(&cluster, 0);
             assert!(races.contains(&true) && races.contains(&false));
             for (&(index, _, child), _) in pairs.iter().zip(races).filter(|(_, is_race)| *is_race) {
+                assert_eq!(local.get_attributes(child).await.unwrap().mode, 0o700, "directory {index}");
+            }
+        });
+    }
+}
+
+/// Site 1 takes `s` out of each `parent`. Site 0 moves `parent` into a directory that is or then becomes private, at various times
+/// during its slow merges of that.
+#[test]
+fn move_that_passes_a_merge_takes_no_content_out_of_a_private_directory() {
+    for initial_mode in [0o755, 0o700] {
+        Simulation::run(1, async |simulation| {
+            let mut options = NodeOptions::default();
+            options.store.min_offloaded_bytes = 1;
+            let cluster = SimulatedCluster::start(simulation, Layout::create_uniform(&["p", "q"], 3, 2), options).await;
+            let create_directories = async |index: u32| {
+                let local = Session::open(&cluster, 0);
+                let parent = local.make_directory(Inode::ROOT, &index.to_string()).await.unwrap();
+                let target =
+                    local.make_directory_with_mode(Inode::ROOT, &format!("t{index}"), initial_mode).await.unwrap();
+                (index, parent, local.make_directory(parent, "s").await.unwrap(), target)
+            };
+            let directories = join_all((0..200).map(create_directories)).await;
+            simulation.sleep(Duration::from_secs(1)).await;
+            merge_sites(&cluster).await;
+            simulation.block_requests(SiteId(0), SiteId(1));
+            let leader = cluster.find_leader(SiteId(0), ShardId::TOPOLOGY).await.unwrap();
+            cluster.get_process(leader).set_blocking_delay(Duration::from_millis(100));
+            let passed_count = Rc::new(Cell::new(0));
+            let count = passed_count.clone();
+            set_observer(Some(Box::new(move |name, _| {
+                count.update(|count| count + usize::from(name == "namespace.move_passed_merge"));
+            })));
+            // Returns whether site 0 has shown `s` below a private directory.
+            let run_calls = async |&(index, parent, _, target): &(u32, Inode, Inode, Inode)| {
+                let [local, remote] = [0, 1].map(|site_index| Session::open(&cluster, site_index));
+                remote.rename((parent, "s"), (Inode::ROOT, &format!("s{index}"))).await.unwrap();
+                simulation.sleep(index * Duration::from_millis(10)).await;
+                local.rename((Inode::ROOT, &index.to_string()), (target, "parent")).await.unwrap();
+                local.set_mode(target, 0o700).await.unwrap();
+                local.look_up(parent, "s").await.is_ok()
+            };
+            let races = join_all(directories.iter().map(run_calls)).await;
+            simulation.sleep(Duration::from_secs(5)).await;
+            set_observer(None);
+            let can_pass = initial_mode == 0o755;
+            assert!(!ARE_PROBES_ENABLED || (passed_count.get() > 0) == can_pass, "{passed_count:?}");
+            let local = Session::open(&cluster, 0);
+            for (&(index, _, child, _), _) in directories.iter().zip(races).filter(|(_, is_race)| *is_race) {
                 assert_eq!(local.get_attributes(child).await.unwrap().mode, 0o700, "directory {index}");
             }
         });

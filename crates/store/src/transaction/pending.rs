@@ -4,7 +4,7 @@
 use std::num::NonZeroU64;
 
 use crate::shard::command::TransactionId;
-use crate::transaction::table::TransactionTable;
+use crate::transaction::table::{Phase, TransactionTable};
 use crate::{LockId, LockMode};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -36,6 +36,22 @@ impl PendingValues<'_> {
         let TransactionTable { locks, participants, .. } = &*self.transactions;
         let Some((LockMode::Exclusive, [holder])) = locks.get_holders(lock) else { return Ok(None) };
         participants[holder].token.map(|_| locks.get_pending_value(lock)).ok_or(PendingValueUnknown)
+    }
+
+    pub fn is_locked(&self, lock: LockId) -> bool {
+        self.transactions.locks.get_holders(lock).is_some()
+    }
+
+    /// Takes `lock` exclusively, unless it is contended.
+    pub fn try_lock(&mut self, lock: LockId) -> bool {
+        self.transactions.try_lock(self.id, Phase::Joined, lock, LockMode::Exclusive) == Some(true)
+    }
+
+    /// Gives the running job `lock` in shared mode, unless it has it. False if that is contended, or if the job has proposed its `Prepare`.
+    pub fn try_lock_for_job(&mut self, lock: LockId) -> bool {
+        let Some((_, &[job])) = self.transactions.locks.get_holders(LockId::JOB) else { return false };
+        self.transactions.locks.get_holders(lock).is_some_and(|(_, holders)| holders.contains(&job))
+            || self.transactions.try_lock(job, Phase::Joined, lock, LockMode::Shared) == Some(true)
     }
 
     /// The value remains until `lock` is released. Has no effect unless the transaction holds `lock` exclusively.

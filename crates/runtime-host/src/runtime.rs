@@ -10,7 +10,7 @@ use std::time::{Duration, Instant, SystemTime};
 use futures_util::FutureExt;
 use futures_util::future::{Either, select};
 use pandofs_runtime::{LocalBoxFuture, Runtime, SharedRuntime};
-use tokio::runtime::{Builder, LocalOptions};
+use tokio::runtime::{Builder, Handle, LocalOptions};
 use tokio::sync::mpsc;
 
 use crate::load;
@@ -46,6 +46,8 @@ static COMPUTATION_POOL: LazyLock<tokio::runtime::Runtime> = LazyLock::new(|| {
 
 struct HostRuntime {
     start: Instant,
+    /// Its blocking pool has one thread, whose stack and heap therefore stay in the caches.
+    log_writer: Handle,
     panic_sender: mpsc::Sender<Box<dyn Any + Send>>,
 }
 
@@ -57,6 +59,11 @@ pub fn run_on_runtime<T>(main: impl AsyncFnOnce(SharedRuntime) -> T) -> T {
 
 /// Like [`run_on_runtime`], with up to `blocking_thread_limit` threads for blocking work.
 pub fn run_with_thread_limit<T>(blocking_thread_limit: usize, main: impl AsyncFnOnce(SharedRuntime) -> T) -> T {
+    let log_writer = Builder::new_current_thread()
+        .max_blocking_threads(1)
+        .thread_name("log-writer")
+        .build()
+        .expect("a runtime without drivers needs no file descriptor");
     let event_loop = Builder::new_current_thread()
         .enable_all()
         .max_blocking_threads(blocking_thread_limit)
@@ -66,7 +73,7 @@ pub fn run_with_thread_limit<T>(blocking_thread_limit: usize, main: impl AsyncFn
         .build_local(LocalOptions::default())
         .expect("the process has file descriptors for an event loop");
     let (panic_sender, mut panic_receiver) = mpsc::channel(1);
-    let runtime = Rc::new(HostRuntime { start: Instant::now(), panic_sender });
+    let runtime = Rc::new(HostRuntime { start: Instant::now(), log_writer: log_writer.handle().clone(), panic_sender });
     event_loop.block_on(async {
         match select(pin!(main(runtime.clone())), pin!(panic_receiver.recv())).await {
             Either::Left((output, _)) => output,
@@ -130,6 +137,10 @@ impl Runtime for HostRuntime {
 
     fn spawn_blocking(&self, job: Box<dyn FnOnce() + Send>) {
         tokio::task::spawn_blocking(job);
+    }
+
+    fn spawn_log_write(&self, job: Box<dyn FnOnce() + Send>) {
+        self.log_writer.spawn_blocking(job);
     }
 
     fn spawn_background(&self, job: Box<dyn FnOnce() + Send>) {

@@ -60,6 +60,11 @@ impl DirectFile {
 
     /// `offset` and the total length of `parts` must be multiples of [`SECTOR_BYTES`].
     pub fn write_sectors(&self, parts: &[&[u8]], offset: u64) -> io::Result<()> {
+        if let [part] = parts
+            && part.as_ptr().addr().is_multiple_of(SECTOR_BYTES)
+        {
+            return self.0.write_all_at(part, offset);
+        }
         let mut buffer = Vec::<u8>::with_capacity(SECTOR_BYTES + parts.iter().map(|part| part.len()).sum::<usize>());
         let start = buffer.as_ptr().align_offset(SECTOR_BYTES);
         buffer.resize(start, 0);

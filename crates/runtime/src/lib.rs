@@ -74,6 +74,11 @@ pub trait Runtime {
     /// Runs `job`, which may block on the disk, on another thread. Jobs run in no particular order.
     fn spawn_blocking(&self, job: Box<dyn FnOnce() + Send>);
 
+    /// Like [`Self::spawn_blocking`], for a write of the event loop's log. It waits for no other kind of job.
+    fn spawn_log_write(&self, job: Box<dyn FnOnce() + Send>) {
+        self.spawn_blocking(job);
+    }
+
     /// Like [`Self::spawn_blocking`], for a long computation. It has a low priority, and never takes the thread of a blocking job.
     fn spawn_background(&self, job: Box<dyn FnOnce() + Send>) {
         self.spawn_blocking(job);
@@ -106,6 +111,17 @@ impl dyn Runtime {
         let (sender, receiver) = oneshot::channel();
         self.spawn_blocking(Box::new(move || drop(sender.send(job()))));
         async move { receiver.await.expect("a blocking job panicked") }
+    }
+
+    /// Like [`Self::run_blocking`], with [`Runtime::spawn_log_write`].
+    pub fn run_log_write<T, F>(&self, job: F) -> impl Future<Output = T> + use<T, F>
+    where
+        T: Send + 'static,
+        F: FnOnce() -> T + Send + 'static,
+    {
+        let (sender, receiver) = oneshot::channel();
+        self.spawn_log_write(Box::new(move || drop(sender.send(job()))));
+        async move { receiver.await.expect("a log write panicked") }
     }
 
     /// Like [`Self::run_blocking`], with [`Runtime::spawn_background`].

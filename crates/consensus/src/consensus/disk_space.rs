@@ -35,7 +35,7 @@ impl Consensus {
         W: Fn() -> io::Result<Written> + Send + 'static,
     {
         let start_attempt =
-            |consensus: &Self, write: W| consensus.router.runtime.run_blocking(move || (write(), write));
+            |consensus: &Self, write: W| consensus.router.runtime.run_log_write(move || (write(), write));
         let mut attempt = start_attempt(&self, write);
         async move {
             loop {

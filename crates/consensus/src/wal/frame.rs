@@ -104,12 +104,12 @@ impl Header {
     }
 }
 
-/// `entry_bytes` is an estimate of the payload length.
-pub fn encode_frame(segment: u64, offset: u64, batch: &Batch, entry_bytes: usize) -> Vec<u8> {
-    let mut frame = Vec::with_capacity(entry_bytes + 2 * ALIGNMENT);
-    frame.resize(HEADER_BYTES, 0);
-    encode_into(batch, &mut frame);
-    let (header, payload) = frame.split_at_mut(HEADER_BYTES);
+/// Appends the frame to `buffer`.
+pub fn encode_frame(segment: u64, offset: u64, batch: &Batch, buffer: &mut Vec<u8>) {
+    let start = buffer.len();
+    buffer.resize(start + HEADER_BYTES, 0);
+    encode_into(batch, buffer);
+    let (header, payload) = buffer[start..].split_at_mut(HEADER_BYTES);
     let (checked_bytes, mut checksum) = header.split_at_mut(HEADER_BYTES - size_of::<u32>());
     let mut fields = &mut *checked_bytes;
     fields.put_u32_le(MAGIC);
@@ -119,8 +119,7 @@ pub fn encode_frame(segment: u64, offset: u64, batch: &Batch, entry_bytes: usize
     fields.put_u64_le(payload.len() as u64);
     fields.put_u32_le(crc32fast::hash(payload));
     checksum.put_u32_le(crc32fast::hash(checked_bytes));
-    frame.resize(frame.len().next_multiple_of(ALIGNMENT), 0);
-    frame
+    buffer.resize(start + (buffer.len() - start).next_multiple_of(ALIGNMENT), 0);
 }
 
 /// Yields the batches of one segment, up to the first frame that is not intact.

@@ -10,6 +10,7 @@ mod recovery;
 #[cfg(test)]
 mod tests;
 
+use std::cell::Cell;
 use std::collections::{BTreeMap, VecDeque};
 use std::io;
 use std::mem;
@@ -29,6 +30,12 @@ const EXTENSIONS_PER_SEGMENT: u64 = 32;
 /// A read for a follower that lags yields about one full append, unless it has passed [`MAX_SCANNED_BYTES`] of the log before.
 const READ_ENTRY_BYTES: u64 = 1 << 20;
 const MAX_SCANNED_BYTES: u64 = 32 << 20;
+const MAX_RETAINED_BUFFER_BYTES: usize = 8 << 20;
+
+thread_local! {
+    /// A new buffer for each write would often consist of pages that the kernel must first clear.
+    static FRAME_BUFFER: Cell<Vec<u8>> = const { Cell::new(Vec::new()) };
+}
 
 fn format_file_name(file_number: u64) -> String {
     format!("{FILE_PREFIX}{file_number}")
@@ -52,15 +59,25 @@ impl SegmentFile {
         Ok(Self { length: file.get_length()?, file })
     }
 
-    /// Writes `frame` durably, and returns its length. A frame that extends the file is followed by zeros up to a
+    /// Writes the frame of `batch` durably, and returns its length. A frame that extends the file is followed by zeros up to a
     /// multiple of `extension_bytes`, so that the next frames overwrite allocated blocks.
-    fn write_frame(&mut self, mut frame: Vec<u8>, offset: u64, extension_bytes: u64) -> io::Result<u64> {
-        let frame_length = frame.len() as u64;
+    fn write_frame(
+        &mut self,
+        buffer: &mut Vec<u8>,
+        (segment, offset): (u64, u64),
+        batch: &Batch,
+        extension_bytes: u64,
+    ) -> io::Result<u64> {
+        // The disk need not copy a frame that starts at an aligned address.
+        let start = buffer.as_ptr().align_offset(ALIGNMENT);
+        buffer.resize(start, 0);
+        encode_frame(segment, offset, batch, buffer);
+        let frame_length = (buffer.len() - start) as u64;
         if offset + frame_length > self.length {
             self.length = (offset + frame_length).next_multiple_of(extension_bytes.max(1));
-            frame.resize((self.length - offset) as usize, 0);
+            buffer.resize(start + (self.length - offset) as usize, 0);
         }
-        self.file.write_durably(&frame, offset)?;
+        self.file.write_durably(&buffer[start..], offset)?;
         Ok(frame_length)
     }
 }
@@ -220,8 +237,13 @@ impl Wal {
         let extension_bytes = (self.segment_bytes / EXTENSIONS_PER_SEGMENT).next_multiple_of(ALIGNMENT as u64);
         Some(move || {
             let mut file = open_file.clone().map_or_else(|| SegmentFile::open(&*disk, file_number), Ok)?;
-            let frame = encode_frame(segment, offset, &batch, entry_bytes as usize);
-            let byte_count = file.write_frame(frame, offset, extension_bytes)?;
+            let mut buffer = FRAME_BUFFER.take();
+            buffer.clear();
+            buffer.reserve((entry_bytes + extension_bytes) as usize + 3 * ALIGNMENT);
+            let byte_count = file.write_frame(&mut buffer, (segment, offset), &batch, extension_bytes)?;
+            if buffer.capacity() <= MAX_RETAINED_BUFFER_BYTES {
+                FRAME_BUFFER.set(buffer);
+            }
             if is_new_file {
                 disk.sync_directory()?;
             }

@@ -28,8 +28,9 @@ const INPUT_BYTES: usize = 64 << 10;
 const PEEK_BYTES: usize = 4 << 10;
 /// Delegated output accepts further bytes while it holds fewer than this.
 const OUTPUT_BYTES: usize = 512 << 10;
-/// Output is delegated above this utilization of the event loop. Delegation unloads the loop, but costs CPU overall.
-const DELEGATION_UTILIZATION: f32 = 0.7;
+/// Output is delegated above this utilization of the event loop. Delegation unloads the loop, but delays each message. A loop
+/// that is 90% busy can still have much room, because its batches are small.
+const DELEGATION_UTILIZATION: f32 = 0.95;
 
 thread_local! {
     /// A socket holds an input buffer only while that has unread bytes.
@@ -309,7 +310,7 @@ mod tests {
             let expected: Vec<u8> = (0..4u32 << 20).flat_map(u32::to_le_bytes).collect();
             let write_chunks = async {
                 for (index, chunk) in expected.chunks(10_007).enumerate() {
-                    while index % 100 == 0 && get_utilization() < 0.9 {}
+                    while index % 100 == 0 && get_utilization() < DELEGATION_UTILIZATION.midpoint(1.0) {}
                     writer.is_established = index % 50 < 40;
                     writer.write_all(chunk).await.unwrap();
                 }

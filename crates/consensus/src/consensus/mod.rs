@@ -2,7 +2,6 @@
 
 mod disk_space;
 mod handlers;
-mod pacing;
 mod resignation;
 mod turn;
 
@@ -17,7 +16,6 @@ use pandofs_storage::Database;
 use pandofs_transport::{LoopAddress, NodeId, ShardId, ShardRouter, SiteId, SiteMap};
 use tokio::sync::Notify;
 
-use self::pacing::Pacing;
 use crate::load::READ_WORK;
 use crate::node::Node;
 use crate::{ConsensusError, ConsensusOptions, ConsensusStatus, MAX_COMMAND_BYTES, NotLeader, StateMachine};
@@ -34,7 +32,6 @@ pub struct Consensus {
     disk: Arc<dyn Disk>,
     node: RefCell<Node>,
     next_page_time: Cell<Duration>,
-    pacing: Pacing,
     is_turn_scheduled: Cell<bool>,
     is_tick_due: Cell<bool>,
     turn_scheduled: Notify,
@@ -57,7 +54,6 @@ impl Consensus {
             node: RefCell::new(recovered),
             disk,
             next_page_time: Cell::default(),
-            pacing: Pacing::default(),
             router,
             site: address.node.site,
             loop_index: address.loop_index,

@@ -16,6 +16,8 @@ use crate::transfer::Transfer;
 
 /// A turn stops applying entries after this many bytes, so that a backlog does not stall the event loop.
 const APPLY_BYTES_PER_TURN: usize = 1 << 20;
+/// The kernel's share of a message can be twice that of the event loop, so a machine with two cores is busy from here on.
+const BUSY_UTILIZATION: f32 = 0.3;
 const GREETING_TIMEOUT_TICKS: u32 = 5;
 
 impl Consensus {
@@ -70,12 +72,8 @@ impl Consensus {
             let runtime = &self.router.runtime;
             node.lateness_meter.handle_tick(now, runtime.get_thread_time(), || runtime.read_processor_times());
         }
-        let is_busy = self.is_busy();
-        if node.groups.iter().any(|group| group.has_due_proposals(is_busy))
-            && self.admit_batch(&self.pacing.last_append_time)
-        {
-            node.groups.iter_mut().for_each(|group| group.append_queued_proposals(is_busy));
-        }
+        let is_busy = self.router.runtime.get_utilization() >= BUSY_UTILIZATION;
+        node.groups.iter_mut().for_each(|group| group.append_queued_proposals(is_busy));
         let mut transfers = Vec::new();
         for group in &mut node.groups {
             group.flush_output(now, &mut node.wal, &mut node.peers, &mut transfers);
@@ -90,10 +88,7 @@ impl Consensus {
         if is_tick {
             node.trim_log();
         }
-        let is_urgent = is_tick || is_map_new;
-        if (is_urgent || node.wal.is_write_due() && self.admit_batch(&self.pacing.last_write_time))
-            && let Some(write) = node.wal.start_write(is_urgent)
-        {
+        if let Some(write) = node.wal.start_write(is_tick || is_map_new) {
             self.spawn_task(self.clone().write_log(write), |node, result| match result {
                 Ok(written) => node.complete_write(written),
                 Err(error) => record_failure(node, format!("cannot write the log: {error}")),

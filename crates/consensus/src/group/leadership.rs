@@ -111,7 +111,7 @@ impl Group {
     }
 
     /// Whether there are proposals for [`Self::append_queued_proposals`]. A busy shard of a busy node has one append in flight.
-    pub fn has_due_proposals(&self, is_node_busy: bool) -> bool {
+    fn has_due_proposals(&self, is_node_busy: bool) -> bool {
         let Some(Leadership { proposals, was_queueing, .. }) = self.leadership.as_ref().filter(|_| self.is_leading())
         else {
             return false;

@@ -204,11 +204,6 @@ impl Wal {
         excluded.map_or(0, |segment| segment.number + 1)
     }
 
-    /// Whether records wait for nothing but a call of [`Self::start_write`].
-    pub fn is_write_due(&self) -> bool {
-        !self.is_writing && !self.batch.records.is_empty()
-    }
-
     /// The next write, if none is in progress and there are records. With `include_metadata`, changed positions or
     /// trimming also cause a write. The caller passes its result to [`Self::complete_write`]. It can be repeated after
     /// an error, because it writes every byte again before it synchronizes.

@@ -1,6 +1,7 @@
 //! The public handle. Its methods change memory and schedule a turn.
 
 mod disk_space;
+mod follower_slice;
 mod handlers;
 mod resignation;
 mod turn;

@@ -7,6 +7,7 @@ use pandofs_transport::{CallError, Service, ShardId};
 
 use super::Consensus;
 use super::disk_space::is_out_of_space;
+use super::follower_slice::FollowerSlice;
 use crate::StateMachine;
 use crate::commands::unpack_commands;
 use crate::group::{Event, Group};
@@ -22,7 +23,7 @@ const GREETING_TIMEOUT_TICKS: u32 = 5;
 
 impl Consensus {
     pub(super) async fn run_turns(self: Rc<Self>, state_machine: Rc<dyn StateMachine>) {
-        let mut is_deferring = false;
+        let (mut is_deferring, mut slice) = (false, FollowerSlice::default());
         loop {
             self.wait_for_turn().await;
             self.router.runtime.yield_now().await;
@@ -38,7 +39,7 @@ impl Consensus {
             // Packets and replies leave only after the turn. Nothing waits for a follower's table, so it can be one turn late.
             let is_answering = has_sent_packet || self.node.borrow().groups.iter().any(Group::has_unapplied_proposals);
             is_deferring = is_answering && !is_deferring;
-            self.apply_entries(is_deferring, &*state_machine);
+            self.apply_entries(is_deferring, &mut slice, &*state_machine);
             self.end_turn(&mut self.node.borrow_mut());
         }
         let group_count = self.node.borrow().groups.len();
@@ -114,13 +115,21 @@ impl Consensus {
         has_sent_packet
     }
 
-    fn apply_entries(&self, is_deferring: bool, state_machine: &dyn StateMachine) {
+    fn apply_entries(&self, is_deferring: bool, slice: &mut FollowerSlice, state_machine: &dyn StateMachine) {
         let group_count = self.node.borrow().groups.len();
         let backlog_count = self.node.borrow().groups.iter().filter(|group| group.has_unapplied_entries()).count();
-        for group_index in 0..group_count {
-            if !(is_deferring && self.node.borrow().groups[group_index].can_defer_entries()) {
-                self.dispatch_events(group_index, APPLY_BYTES_PER_TURN / backlog_count.max(1), state_machine);
-            }
+        let byte_count = APPLY_BYTES_PER_TURN / backlog_count.max(1);
+        let can_defer = |group_index: usize| self.node.borrow().groups[group_index].can_defer_entries();
+        for group_index in (0..group_count).filter(|&group_index| !can_defer(group_index)) {
+            self.dispatch_events(group_index, byte_count, state_machine);
+        }
+        if !is_deferring {
+            slice.visit_groups(
+                group_count,
+                || self.router.runtime.get_monotonic_time(),
+                can_defer,
+                |group_index| self.dispatch_events(group_index, byte_count, state_machine),
+            );
         }
     }
 

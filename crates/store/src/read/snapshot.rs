@@ -10,7 +10,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use futures_util::future::{join_all, try_join_all};
-use pandofs_runtime::probe;
+use pandofs_runtime::{Runtime, probe};
 use pandofs_storage::{KeyRange, ScanLimit, TableSnapshot};
 use pandofs_transport::{Layout, Service, ShardId, ShardRouter, SiteId};
 use serde::{Deserialize, Serialize};
@@ -55,6 +55,15 @@ struct Snapshot {
     is_partial: bool,
 }
 
+impl Snapshot {
+    /// A snapshot of a whole table is often the last owner of deleted files, and closing those waits for the disk.
+    fn release(self, runtime: &dyn Runtime) {
+        if !self.is_partial {
+            runtime.spawn_blocking(Box::new(move || drop(self)));
+        }
+    }
+}
+
 struct Recording {
     range: KeyRange,
     commits: Vec<(TransactionId, u64, WriteBatch)>,
@@ -78,10 +87,11 @@ impl OpenSnapshots {
         }
     }
 
-    pub fn expire(&mut self, now: Duration) {
-        self.snapshots.retain(|id, snapshot| {
-            now - snapshot.last_use < if self.recordings.contains_key(id) { UNSEALED_TIMEOUT } else { IDLE_TIMEOUT }
-        });
+    pub fn expire(&mut self, runtime: &dyn Runtime, now: Duration) {
+        let is_expired = |id: &SnapshotId, snapshot: &mut Snapshot| {
+            now - snapshot.last_use >= if self.recordings.contains_key(id) { UNSEALED_TIMEOUT } else { IDLE_TIMEOUT }
+        };
+        self.snapshots.extract_if(.., is_expired).for_each(|(_, snapshot)| snapshot.release(runtime));
         self.recordings.retain(|id, _| self.snapshots.contains_key(id));
         self.limit_memory(now);
     }
@@ -100,9 +110,9 @@ impl OpenSnapshots {
         }
     }
 
-    fn remove(&mut self, id: SnapshotId) {
-        self.snapshots.remove(&id);
+    fn remove(&mut self, id: SnapshotId) -> Option<Snapshot> {
         self.recordings.remove(&id);
+        self.snapshots.remove(&id)
     }
 
     fn open(&mut self, leader: &Leader, range: KeyRange) -> SnapshotId {
@@ -170,8 +180,10 @@ impl Reads {
     }
 
     pub fn close_snapshot(&self, shard: ShardId, id: SnapshotId) {
-        if let Ok(leader) = self.shards.get_leader(shard) {
-            leader.snapshots.borrow_mut().remove(id);
+        if let Ok(leader) = self.shards.get_leader(shard)
+            && let Some(snapshot) = leader.snapshots.borrow_mut().remove(id)
+        {
+            snapshot.release(&*leader.runtime);
         }
     }
 

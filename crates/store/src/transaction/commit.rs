@@ -115,7 +115,7 @@ impl TransactionManager {
     pub(crate) async fn supervise_transactions(self: Rc<Self>, leader: Rc<Leader>) {
         loop {
             let now = leader.runtime.get_monotonic_time();
-            leader.snapshots.borrow_mut().expire(now);
+            leader.snapshots.borrow_mut().expire(&*leader.runtime, now);
             self.check_coordinators(&leader, now);
             let stalled = self.collect_stalled(&leader, now);
             let recoveries: FuturesUnordered<_> =

@@ -32,8 +32,11 @@ const MAX_PAUSE: Duration = Duration::from_secs(1);
 /// The budgets grow by their normal size for each such span of one origin's operations that a merge leaves. So a cut adds less to the
 /// lag than the backlog does, and the waits for the slowest shard take a smaller share of it.
 const SPAN_PER_BUDGET: Duration = Duration::from_millis(500);
-/// Large cuts keep their locks for longer, so they end if more than one in this many local calls has waited for such a lock.
-const CALLS_PER_BLOCKED_CALL: u64 = 200;
+/// The share of local calls that wait for a lock of a merge is about proportional to the size of its cut. Cuts grow beyond their
+/// normal size only while that is at most one in this many calls.
+const CALLS_PER_BLOCKED_CALL: f64 = 200.0;
+/// Applied to the counts of calls with each merge.
+const CALL_COUNT_DECAY: f64 = 0.75;
 /// Step 0 of a merge fails if it reads this multiple of the write budget, unless the cut cannot shrink.
 const READ_LIMIT_FACTOR: usize = 4;
 
@@ -45,8 +48,8 @@ pub(crate) struct FlowControl {
     budget_factor: usize,
     /// The factor for which `cut_bytes` is sized.
     sized_factor: usize,
-    /// The local calls, and those of them that have waited for a job. Both are halved with each merge.
-    call_counts: (u64, u64),
+    /// The local calls, each weighted by the `budget_factor` of its time, and the number of them that have waited for a job.
+    call_counts: (f64, f64),
     backlog: Backlog,
     pause: Option<Duration>,
     /// The sum of all pauses. The clock of `backlog` omits them, because they must not lower the rate of local calls.
@@ -60,7 +63,7 @@ impl FlowControl {
             cut_bytes: options.cut_bytes.0,
             budget_factor: 1,
             sized_factor: 1,
-            call_counts: (0, 0),
+            call_counts: (0.0, 0.0),
             backlog: Backlog::default(),
             pause: None,
             paused_time: Duration::ZERO,
@@ -87,16 +90,17 @@ impl FlowControl {
     /// Call once for each merge, before its outcome is recorded.
     pub fn record_demands(&mut self, demands: &[Demand]) {
         let (call_count, blocked_count) = &mut self.call_counts;
-        *call_count = *call_count / 2 + demands.iter().map(|demand| demand.arrival_count).sum::<u64>();
-        *blocked_count = *blocked_count / 2 + demands.iter().map(|demand| demand.blocked_count).sum::<u64>();
+        let sum = |get_count: fn(&Demand) -> u64| demands.iter().map(get_count).sum::<u64>() as f64;
+        *call_count = *call_count * CALL_COUNT_DECAY + sum(|each| each.arrival_count) * self.budget_factor as f64;
+        *blocked_count = *blocked_count * CALL_COUNT_DECAY + sum(|each| each.blocked_count);
     }
 
     fn compute_budget_factor(&self, cut: &Cut) -> usize {
         let get_span = |(origin, mergeable): (_, u64)| mergeable.saturating_sub(cut.limits.get(origin));
         let span = Duration::from_nanos(cut.mergeable.iterate().map(get_span).max().unwrap_or(0));
         let (call_count, blocked_count) = self.call_counts;
-        let max_factor =
-            if blocked_count * CALLS_PER_BLOCKED_CALL <= call_count { self.options.large_cut_factor } else { 1 };
+        let allowed = if blocked_count < 1.0 { f64::MAX } else { call_count / blocked_count / CALLS_PER_BLOCKED_CALL };
+        let max_factor = (allowed as usize).clamp(1, self.options.large_cut_factor);
         (1 + span.div_duration_f64(SPAN_PER_BUDGET) as usize).min(max_factor)
     }
 
@@ -185,8 +189,8 @@ mod tests {
 
     #[test]
     fn cuts_are_large_in_a_long_backlog_unless_local_calls_wait_for_them() {
-        for (span_milliseconds, blocked_count, expected_kib) in
-            [(60_000, 0, 1000), (700, 0, 500), (300, 0, 250), (60_000, 10, 250)]
+        for (span_milliseconds, blocked_per_factor, expected_kib) in
+            [(60_000, 0, 1000), (700, 0, 500), (300, 0, 250), (60_000, 10, 250), (60_000, 2, 500)]
         {
             let mut flow_control = FlowControl::new(&StoreOptions::default());
             let mergeable = VersionVector::from_iter([(SiteId(1), span_milliseconds * 1_000_000)]);
@@ -194,6 +198,7 @@ mod tests {
                 let byte_limit = flow_control.get_cut_bytes();
                 let cut = Cut { mergeable: mergeable.clone(), byte_limit, ..Cut::default() };
                 let work_time = Duration::from_millis(byte_limit as u64 >> 10);
+                let blocked_count = blocked_per_factor * flow_control.budget_factor as u64;
                 flow_control.record_demands(&[Demand { arrival_count: 1000, blocked_count, ..Demand::default() }]);
                 flow_control.record_merge(
                     Duration::from_secs(second),

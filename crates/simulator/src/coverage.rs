@@ -103,6 +103,7 @@ pub const PROBES: &[(&str, u64)] = &[
     ("store.commit_applied", 200),
     ("store.committed_intent_inherited", 5000),
     ("store.cut_ended_at_snapshot", 200),
+    ("store.batch_read_from_snapshot", 200),
     ("store.cut_ends_within_span", 200),
     ("store.cut_lowered_for_dependency", 200),
     ("store.cut_planned_ahead", 200),

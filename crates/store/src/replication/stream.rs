@@ -26,7 +26,7 @@ use crate::merge::unmerged::InboxIndex;
 use crate::replication::continuity::{Continuity, ContinuityChecks, StreamPosition, check_continuity};
 use crate::replication::frame::{LogRow, ValidatedItems, compress_items, get_uncompressed_size};
 use crate::replication::gossip::SiteReport;
-use crate::replication::log::read_rows;
+use crate::replication::log::{EncodedSegment, read_rows, scan_rows};
 use crate::replication::suspension::Suspension;
 use crate::shard::command::Command;
 use crate::shard::leader::Leader;
@@ -37,7 +37,8 @@ const FIRST_WINDOW: usize = 4;
 const MAX_BATCHES_IN_FLIGHT: usize = 32;
 /// Enough to try both other replicas of the receiver.
 const MAX_REDIRECT_COUNT: usize = 2;
-const RECENT_BATCH_COUNT: usize = 16;
+/// Peers that catch up together are up to a window apart, and further if their round trips differ.
+const RECENT_BATCH_COUNT: usize = 2 * MAX_BATCHES_IN_FLIGHT;
 const BATCH_TIMEOUT: Duration = Duration::from_secs(10);
 /// The receiver drops a batch that has waited this long. The sender then starts again with its first window.
 const MAX_QUEUE_TIME: Duration = Duration::from_secs(5);
@@ -312,11 +313,27 @@ impl Replication {
             return batch.clone();
         }
         let (available, byte_limit) = (log.available.get(), self.shards.options.stream_batch_bytes);
-        let rows = read_rows(&leader.table, origin, after, available, byte_limit);
-        let is_offloaded = self.intake.needs_permit(rows.byte_count);
-        let compress_rows =
-            move || Batch { origin, after, through: rows.through, items: compress_items(rows.into_items()) };
-        let batch = if is_offloaded { leader.runtime.run_blocking(compress_rows).await } else { compress_rows() };
+        let compress_rows = move |rows: EncodedSegment| Batch {
+            origin,
+            after,
+            through: rows.through,
+            items: compress_items(rows.into_items()),
+        };
+        // Reading the thousands of rows of a full batch takes milliseconds.
+        let batch = if recent_batches.iter().any(|(batch, is_full)| *is_full && batch.through == after) {
+            probe!("store.batch_read_from_snapshot");
+            let reader = leader.table.create_reader();
+            let read = move || {
+                scan_rows(move |range, limit| reader.scan(range, limit), origin, (after, available), byte_limit)
+            };
+            leader.runtime.run_blocking(move || compress_rows(read())).await
+        } else {
+            let rows = read_rows(&leader.table, origin, after, available, byte_limit);
+            match self.intake.needs_permit(rows.byte_count) {
+                true => leader.runtime.run_blocking(move || compress_rows(rows)).await,
+                false => compress_rows(rows),
+            }
+        };
         probe!("store.items_relayed" if origin != self.shards.site && !batch.items.is_empty());
         if recent_batches.len() == RECENT_BATCH_COUNT {
             recent_batches.pop_front();

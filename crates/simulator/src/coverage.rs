@@ -124,6 +124,7 @@ pub const PROBES: &[(&str, u64)] = &[
     ("store.recovery_committed", 200),
     ("store.repeated_item_skipped", 2000),
     ("store.reply_repeated", 200),
+    ("store.rows_installed_as_layer", 200),
     ("store.rows_read_from_snapshot", 200),
     ("store.run_installed", 200),
     ("store.snapshot_write_replayed", 200),

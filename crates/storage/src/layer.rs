@@ -3,7 +3,7 @@
 //! A read indexes only the sections that it touches. The checkpoint thread indexes the others.
 
 use std::ops::RangeInclusive;
-use std::sync::{Mutex, OnceLock};
+use std::sync::{Arc, LazyLock, Mutex, OnceLock};
 
 use bytes::Bytes;
 
@@ -13,6 +13,7 @@ use crate::{Change, KeyHead, KeyRange};
 
 /// A scan of a sealed layer folds up to this many keys for itself alone. For more, it copies their sections.
 const MAX_SCAN_FOLD_COUNT: usize = 16;
+const POISON_MESSAGE: &str = "no thread panicked while indexing";
 
 /// The indexed sections of a layer that overlap some key range, in ascending key order.
 pub(crate) struct LayerView<'a> {
@@ -201,10 +202,15 @@ impl Layer {
     }
 }
 
+/// A layer that is filled at its first use, and whose sections are then taken out one by one.
+pub(crate) type LazyLayer = LazyLock<Mutex<Layer>, Box<dyn FnOnce() -> Mutex<Layer> + Send>>;
+
 /// The first thread that needs the section indexes it.
 #[derive(Default)]
 struct FrozenSection {
     unindexed: Mutex<Section>,
+    /// If set, it replaces `unindexed` by the section with this tag.
+    source: Option<(u8, Arc<LazyLayer>)>,
     indexed: OnceLock<Section>,
     /// Only for a view that includes deferred deltas of `indexed`. Point reads do not wait for it.
     folded: OnceLock<Section>,
@@ -214,7 +220,14 @@ impl FrozenSection {
     /// Other readers wait while it indexes, so it folds deltas only if it `may_fold` and the section has never been read.
     fn get_indexed(&self, base: &Base, may_fold: bool) -> &Section {
         self.indexed.get_or_init(|| {
-            let mut section = std::mem::take(&mut *self.unindexed.lock().expect("no thread panicked while indexing"));
+            let mut section = match &self.source {
+                None => std::mem::take(&mut *self.unindexed.lock().expect(POISON_MESSAGE)),
+                Some((tag, layer)) => {
+                    let sections = &mut layer.lock().expect(POISON_MESSAGE).sections;
+                    let index = sections.find_index(*tag).expect("the source has the section");
+                    std::mem::take(&mut sections.sections[index])
+                }
+            };
             section.update_index(base, !may_fold || section.was_read());
             section
         })
@@ -241,6 +254,23 @@ pub(crate) struct FrozenLayer {
 }
 
 impl FrozenLayer {
+    /// `sources` has the tag of each section, and the layer that will have it.
+    pub fn from_sources(
+        mut sources: Vec<(u8, Arc<LazyLayer>)>,
+        byte_count: usize,
+        combiner: Option<DeltaCombiner>,
+        expects_reads: bool,
+    ) -> Self {
+        sources.sort_by_key(|&(tag, _)| tag);
+        let create_section = |source: (u8, _)| (source.0, FrozenSection { source: Some(source), ..Default::default() });
+        let (tags, sections) = sources.into_iter().map(create_section).unzip();
+        Self { is_cleared: false, byte_count, sections: Sections { tags, sections }, combiner, expects_reads }
+    }
+
+    pub fn can_unfreeze(&self) -> bool {
+        self.sections.sections.iter().all(|section| section.source.is_none())
+    }
+
     /// Like [`Layer::get`].
     pub fn get(&self, key: &[u8], lower: LowerReader) -> Option<Option<Bytes>> {
         let (head, base) = (KeyHead::new(key), &Base::new(self.combiner, self.is_cleared, lower));
@@ -278,7 +308,7 @@ impl FrozenLayer {
     /// Reverses [`Layer::freeze`].
     pub fn unfreeze(self) -> Layer {
         let unfreeze_section = |FrozenSection { unindexed, indexed, .. }| {
-            indexed.into_inner().unwrap_or_else(|| unindexed.into_inner().expect("no thread panicked while indexing"))
+            indexed.into_inner().unwrap_or_else(|| unindexed.into_inner().expect(POISON_MESSAGE))
         };
         let Sections { tags, sections } = self.sections;
         let sections = Sections { tags, sections: sections.into_iter().map(unfreeze_section).collect() };

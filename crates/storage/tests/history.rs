@@ -109,8 +109,16 @@ impl Model {
                 encode_counter(0),
             ));
         }
+        let tags = HistoryTags::new(&[1, 0x10]);
+        // A layer gives its writes consecutive indexes, which must not reach those of later writes to the same rows.
+        if id.index == u32::MAX && self.random.generate_below(2) == 0 {
+            let list = writes
+                .drain(..)
+                .map(|(key, kind, value)| (key, kind, if kind == WriteKind::Delete { Bytes::new() } else { value }));
+            return self.node.table.install_writes(Vec::from_iter(list), tags, &mut WriteId { index: 1000, ..id });
+        }
         let rows = writes.iter().map(|(key, kind, value)| (&key[..], *kind, &value[..]));
-        self.node.table.install_run(&PreparedRun::build(rows, HistoryTags::new(&[1, 0x10])), id);
+        self.node.table.install_run(&PreparedRun::build(rows, tags), id);
         writes.clear();
     }
 
@@ -169,7 +177,7 @@ impl Model {
         self.node.table.store_retention(&self.retention);
     }
 
-    /// Like the installation of a Raft snapshot, which writes checkpoints while rows arrive in key order.
+    /// Like the installation of a Raft snapshot, which writes checkpoints while rows arrive in key order, and one before any read.
     fn copy_node(&mut self) {
         let rows = self.node.table.scan(&KeyRange::all(), ScanLimit::UNLIMITED);
         self.node = Node::open(SimulatedDisk::new(0));
@@ -179,6 +187,7 @@ impl Model {
                 self.node.write_checkpoint();
             }
         }
+        self.node.write_checkpoint();
     }
 
     fn check_reads(&mut self) {

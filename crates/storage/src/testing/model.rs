@@ -14,7 +14,7 @@ use proptest::test_runner::{Config, RngAlgorithm, TestRng, TestRunner};
 use super::TestRuntime;
 use crate::{
     Database, DiscardedRanges, Engine, EngineReader, HistoryTags, KeyRange, LOG_TAG, PreparedRun, RowVisitor,
-    ScanLimit, TableChanges, TableReader, TableSnapshot, WriteId, WriteKind,
+    ScanLimit, TableChanges, TableReader, TableSnapshot, WriteId, WriteKind, WriteList,
 };
 
 const SHARDS: [ShardId; 2] = [ShardId(0), ShardId(u16::MAX)];
@@ -58,6 +58,8 @@ enum Operation {
     },
     /// Installs the puts and deletions of consecutive keys as a run.
     InstallRun(Vec<(u8, u8, Option<u8>, bool)>),
+    /// Installs them as a layer, followed by the delta, if any, for every third key.
+    InstallWrites(Vec<(u8, u8, Option<u8>, bool)>, Option<u8>),
     /// Replaces or drops one of the table's readers.
     SetReader {
         index: usize,
@@ -141,6 +143,8 @@ fn generate_operation() -> impl Strategy<Value = Operation> {
         30 => write,
         10 => (key(), key(), 0..4u8).prop_map(|(first_key, key_count, delta)| Operation::AddDeltas { first_key, key_count, delta }),
         8 => prop::collection::vec((key(), key(), value(), any::<bool>()), 0..4).prop_map(Operation::InstallRun),
+        8 => (prop::collection::vec((key(), key(), value(), any::<bool>()), 0..4), prop::option::of(0..4u8))
+            .prop_map(|(batches, delta)| Operation::InstallWrites(batches, delta)),
         16 => (0..2usize, any::<bool>()).prop_map(|(index, is_present)| Operation::SetReader { index, is_present }),
         1 => Just(Operation::Clear),
         2 => discarded_range.prop_map(Operation::DiscardRange),
@@ -261,7 +265,7 @@ impl Process {
                     rows.extend(value.map(|value| (key, value)));
                 }
             }
-            Operation::InstallRun(ref batches) => {
+            Operation::InstallRun(ref batches) | Operation::InstallWrites(ref batches, _) => {
                 let mut writes = Vec::new();
                 for &(first_key, key_count, value, prefers_insert) in batches {
                     for key in (first_key..KEY_COUNT.min(first_key + key_count))
@@ -276,9 +280,17 @@ impl Process {
                         writes.push((key, kind, value.unwrap_or_default()));
                     }
                 }
-                let writes = writes.iter().map(|(key, kind, value)| (&key[..], *kind, &value[..]));
-                let bytes = PreparedRun::build(writes, HistoryTags::default()).to_bytes();
-                table.install_run(&PreparedRun::from_bytes(bytes).unwrap(), WriteId::default());
+                if let Operation::InstallWrites(_, delta) = *operation {
+                    for (key, delta) in (0..KEY_COUNT).step_by(3).map(build_key).zip(delta.into_iter().cycle()) {
+                        let value = combine_deltas(&key, rows.remove(&key).as_deref(), &[&[delta]]);
+                        rows.extend(value.map(|value| (key.clone(), value)));
+                        writes.push((key, WriteKind::Delta, vec![delta].into()));
+                    }
+                    table.install_writes(writes, HistoryTags::default(), &mut WriteId::default());
+                } else {
+                    let bytes = PreparedRun::build(writes.iter_writes(), HistoryTags::default()).to_bytes();
+                    table.install_run(&PreparedRun::from_bytes(bytes).unwrap(), WriteId::default());
+                }
             }
             Operation::SetReader { index, is_present } => {
                 readers[index] = is_present.then(|| (table.create_reader(), rows.clone()));

@@ -42,7 +42,8 @@ impl Shards {
         consensus: Rc<Consensus>,
         options: StoreOptions,
     ) -> Rc<Self> {
-        let create_replica = |shard| RefCell::new(Replica::new(site, shard, database.get_table(shard)));
+        let create_replica =
+            |shard| RefCell::new(Replica::new(site, shard, database.get_table(shard), options.min_run_bytes));
         let replicas = router.layout.list_shards().map(create_replica).collect();
         let leaders = router.layout.list_shards().map(|_| RefCell::default()).collect();
         Rc::new(Self { router, site, options, consensus, application: OnceCell::new(), replicas, leaders })

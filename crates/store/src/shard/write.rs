@@ -6,7 +6,7 @@
 use std::fmt;
 
 use bytes::Bytes;
-use pandofs_storage::WriteKind;
+use pandofs_storage::{WriteKind, WriteList};
 use serde::de::Error;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
@@ -128,6 +128,12 @@ impl WriteBatch {
     pub fn iter(&self) -> impl Iterator<Item = Write<&[u8]>> + Clone {
         let mut remainder = self.0.as_slice();
         std::iter::from_fn(move || take_write(&mut remainder))
+    }
+}
+
+impl WriteList for WriteBatch {
+    fn iter_writes(&self) -> impl Iterator<Item = (&[u8], WriteKind, &[u8])> {
+        self.iter().map(Write::to_parts)
     }
 }
 

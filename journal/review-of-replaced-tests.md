@@ -158,22 +158,23 @@ A fourth model, which had written none of this code, reviewed the changes after 
 |---|---|---|
 | `check_undone_move`, 1b7d5997 | As strict | The expected results are the same, and the old test also ran only one order. Without the added pull, one of 24 runs (four scripts, seeds 1 to 6) differs. It lacks the restriction of `d` below a directory with mode 700, at all sites alike, so it exposes nothing. No test covers that order. |
 | `every_missing_or_truncated_row_is_found`, c143b313 | As strict | Only the new `SearchAccess` row may be missing, as it is in each upgraded store. Its truncation must still be found. |
+| `copy_node` of the history model, be3df074 | Accepted, from reading | The model no longer reads a copied table before a checkpoint of all its rows. Neither does a replica: `complete_install` loads it only after one. No assertion has changed. |
 
 ### The mount, chunk disks, suspensions and racing moves on real processes
 
 Two bugs were found, and each has a case: `retired_witness_hides_restore` ([a forked stream](restart-during-partition.md#a-wrong-first-version)) and
 `returned_disk_prevents_start` (two disks of a node got the same segment number). The other runs found no lost data and no wrong answer. All were short, on tmpfs
-and on 4 cores of a busy machine, with builds between abd64cba and 13f085c9.
+and on 4 cores of a busy machine, with builds between abd64cba and e05fae8d. Distributed collection was tested on its branch.
 
 | Workload | Faults | Checks |
 |---|---|---|
 | Random calls of three users through three mounts, also on open descriptors | Killed nodes, paused mounts | Each result equals that of a local directory |
 | Concurrent walks, probes of absent names, appends, a counter under locks, and processes that are killed while they copy from mappings | The same | No time, name, mode, extended attribute or size is older than a call that has returned |
 | Absent names that `clone`, a snapshot, a rename or a merge creates | None | The next lookup finds them |
-| Three chunk disks for each node, one of them full, after an upgrade from 0.3.0 with a missing replica | Kills during writes; swapped, emptied and absent disks; a deleted index | One node alone has all files |
+| Three chunk disks for each node, one of only 24 MiB, after an upgrade from 0.3.0 with a missing replica | Kills during writes; swapped, emptied and absent disks; a deleted index | One node alone has all files |
 | Distributed collection on five nodes for each site, with snapshots, clones and unlinked open files | Kills, pauses, wiped disks, an added node, partitions | The content of each file, snapshot and handle |
-| 2,750 trees with random moves, `chmod` and `chown` at three sites, of which 1,000 began on 0.3.0 | Partitions | Convergence, `fsck`, and the readers of each file against those with 90e86774 |
+| 3,250 trees with random moves, `chmod` and `chown` at three sites, of which 1,000 began on 0.3.0 | Partitions | Convergence, `fsck`, and the readers of each file against those with 90e86774 |
 
-In the 500 of those trees whose calls only narrow modes, both builds gave the same readers. In 11 of the others, the new build admitted more readers. Each of the nine that were
-inspected had a call that opens a directory, or only admitted a user who could read the file where it was written. Moves that 0.3.0 has made, and that are unmerged at
-the upgrade, get fewer restrictions in both builds.
+The order of merges differs between runs, so this comparison is no proof. In 25 trees the new build admitted more readers, and in 11 of them a user who could not read
+the file where it was written. Nine of those were inspected, and each falls under a [limit of the rule](../docs/semantics.md#private-directories) or has a racing `chown`.
+Moves that 0.3.0 has made, and that are unmerged at the upgrade, get fewer restrictions in both builds: in 99 of 500 trees.

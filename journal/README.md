@@ -26,6 +26,7 @@ describe the code as it was when they were written. [The manual](../README.md#do
 - [A crash beside a dead node](replica-exclusion.md)
 - [A restart during a partition](restart-during-partition.md)
 - [Moving leaderships off a slow node](slow-nodes.md)
+- [Running adjacent protocol versions together](protocol-ranges.md)
 - [Storage engine](storage-engine.md)
 - [Damaged tables](damaged-tables.md)
 - [Torn sectors, failed syncs and bad sectors](disk-faults.md)

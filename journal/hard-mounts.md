@@ -24,7 +24,14 @@ A killed process waited for the outcome of a call that had been sent, so that no
 waits 2 s, and the mount then stops repeating the call. A process that is already exiting sends no interrupt from its last `close`, so the
 mount looks for `PF_SIGNALED` in `/proc`.
 
-## Not done
+## Reads that wait for a site which is known to be gone
 
-`each_incomplete_file_waits_for_timeout` still fails: each read takes 31 s, as the kernel repeats a failed read-ahead. The chunk servers do not report
-for how long a site has been silent. A client's own memory of failed searches was rejected, because one lost chunk would shorten all other waits.
+Each such read took 31 s, as the kernel repeats a failed read-ahead. A client's own memory of failed searches was rejected, because one lost chunk would shorten all other waits.
+After 5 s, the client now asks the chunk's coordinator, which knows which replicas its search could not ask. If all of those are at sites that the topology leader has retired, or has
+not heard for 15 s even through a third, the read ends, and so does its repetition after one more search. Failing at once was rejected: a connection takes up to 4 s to notice that a link has returned.
+
+## A write that waits for a dead mount
+
+One failed after 31 s although its site had a quorum again. Each new leader restarts the dead holder's lease, and the waiter counted all of that as a queue that does not advance. A new term now
+counts as progress. Carrying the holder's silence over to the next leader was rejected, because a leader that the waiter never reached can have renewed the lease. The wait also counts toward the
+call timeout, down to a third of that, so an outage during it ends the call at 12 s. A write that loses its quorum at the end of a lease of 15 s can still take 19 s.

@@ -257,7 +257,7 @@ over 4 KiB that the result covered. All 106 files that a `sync` covered were com
 | Observation | Verdict |
 |---|---|
 | Seed 40402: four `write` and two `open` calls failed with `EIO` after 16.9 to 20.8 s. Each began within 2.5 s of the kill of a mount, and the site then lost its quorum. | **Open: the product misses P1's time limit.** The times fit a wait for the dead holder's delegation, followed by the 12 s timeout of a call. Each wait is documented, but P1 says that the 15 s include the wait behind others. No data was lost. |
-| Seed 40411: a `write` failed with `EIO` after 31.2 s. It began 1.5 s after the kill of the other mount. The quorum was paused 7 s later, and the site restarted 20 s later. | **Open, likewise.** The log shows that it ended at the 30 s timeout for a blocked edit. The time until an eviction starts again with each new leader, which probably kept the dead holder's delegation alive. |
+| Seed 40411: a `write` failed with `EIO` after 31.2 s. It began 1.5 s after the kill of the other mount. The quorum was paused 7 s later, and the site restarted 20 s later. | [Fixed later](hard-mounts.md#a-write-that-waits-for-a-dead-mount). The log shows that it ended at the 30 s timeout for a blocked edit. The time until an eviction starts again with each new leader, which probably kept the dead holder's delegation alive. |
 | Seed 40407: with C paused, A restarted, and B crashed 3.9 s later. The site had no leader until C resumed. The other 14 crashes beside an absent node delayed a `mkdir` by at most 1.5 s. | **Open: the documents lack this limit.** No rule failed, because safety needs that wait. By the code, a new process of A makes its promise only once it finds C absent, and its connections to a paused C took about 4 s to time out. |
 | Seed 40410: `lockf.counter` got a conflict copy, which both sites report. Its writer's mount was paused for 22 s between `write` and `close`, and `close` gave `EIO`. | A documented change: the unsaved overwrite of a silent holder becomes a conflict copy. The copy held that writer's value. |
 | Seed 40408: a lock holder read 50, where the rule expected 51. The previous holder had read 50 and was then paused for 22 s, so it lost its lock, and saved 51 only afterwards. | A fault of the checker, which orders saves by the time of their lock. 50 was the current value. The late save succeeded because files that a lock guards only by convention are not fenced, as documented. |

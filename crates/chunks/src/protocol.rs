@@ -110,6 +110,10 @@ pub enum Request {
     CheckPeers {
         chunk: ChunkId,
     },
+    /// Follows a failed search. Fails with [`ChunkError::Unavailable`] if only retired or long silent sites can have `chunk`.
+    CheckSources {
+        chunk: ChunkId,
+    },
 }
 
 impl Request {

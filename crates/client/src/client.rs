@@ -134,7 +134,12 @@ impl Client {
     }
 
     /// Sends a call for which this type has no method. The open files of this client do not see its effect.
-    pub async fn send_call(&self, call: Call) -> Result<Reply, Error> {
+    pub fn send_call(&self, call: Call) -> impl Future<Output = Result<Reply, Error>> {
+        self.send_call_with_timeout(call, Duration::MAX)
+    }
+
+    /// Waits for a quorum for at most `timeout`, or for the call timeout if that is shorter.
+    pub(crate) async fn send_call_with_timeout(&self, call: Call, timeout: Duration) -> Result<Reply, Error> {
         if call.is_mutation() {
             let is_removal =
                 matches!(call, Call::Unlink { .. } | Call::UnlinkUnchanged { .. } | Call::RemoveDirectory { .. });
@@ -150,6 +155,7 @@ impl Client {
         let mut call = PendingCall::new(self.credentials.clone(), call);
         call.recalls_own_cache = recalls_own_cache;
         call.set_handle_ticket(self.handle_ticket);
+        call.max_timeout = timeout;
         let connection = &self.shared.connection;
         match self.run_until_abandoned(connection.send_call(&mut call)).await {
             Some(result) => result,

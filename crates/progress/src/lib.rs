@@ -8,7 +8,7 @@ mod wait;
 pub use pandofs_data_sync::{RecoveryPoint, RecoveryWindow};
 pub use position::{
     AuditState, Lag, ProgressReply, ProgressRequest, RetainedBytes, SitePosition, SiteProgress, SyncError,
-    format_site_name, get_recovery_window, get_site_names, get_site_position, get_site_progress,
+    format_site_name, get_recovery_window, get_site_names, get_site_position, get_site_progress, list_absent_sites,
     list_reported_positions,
 };
 pub use retirement::{

@@ -240,6 +240,25 @@ pub async fn get_site_position(
     get_reported_position(router, site, site, timeout).await
 }
 
+/// The sites that `site` has retired, or has not heard for `silence` and that no site which it hears reaches. Empty if it does not answer.
+pub async fn list_absent_sites(
+    router: &Rc<ShardRouter>,
+    site: SiteId,
+    silence: Duration,
+    timeout: Duration,
+) -> Vec<SiteId> {
+    let positions = list_reported_positions(router, site, timeout).await.unwrap_or_default();
+    let Some(own) = positions.get(site.to_index()) else { return Vec::new() };
+    let is_absent = |&other: &SiteId| {
+        let mut relays =
+            router.layout.list_sites().zip(&positions).filter(|(relay, _)| !own.silent_sites.contains(relay));
+        own.retirements.get(other).is_some()
+            || own.silence_times.get(other.to_index()).is_some_and(|&time| time >= silence)
+                && relays.all(|(_, position)| position.silent_sites.contains(&other))
+    };
+    router.layout.list_sites().filter(is_absent).collect()
+}
+
 /// The position of `site`, as `reporter` has last heard it.
 pub(crate) async fn get_reported_position(
     router: &Rc<ShardRouter>,

@@ -93,6 +93,8 @@ pub enum Acquisition {
     /// The client repeats the call at once, and keeps its position. The queue has advanced if `blocking_epoch` has changed.
     Queued {
         blocking_epoch: Option<Epoch>,
+        /// Of the leader. The time until the eviction of a silent holder restarts with each one.
+        term: u64,
     },
     /// [`Acquire::epoch`] has ended.
     Fenced,

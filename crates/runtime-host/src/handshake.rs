@@ -1,7 +1,8 @@
 //! Connection setup: one plaintext byte with the index of the destination's event loop, mutual TLS 1.3,
 //! then a greeting in each direction.
 //!
-//! A greeting is the protocol version and the body length, both big-endian `u16`, and a body. The dialer's body is its
+//! A greeting is the oldest and the newest protocol version that its sender speaks and the body length, all big-endian `u16`, and
+//! a body. The ranges of both ends must overlap. A greeting has this form in every version from 4 on. The dialer's body is its
 //! role, which its certificate must name, hashes of its layout, the loop index again, which authenticates it, and whether it is a bulk connection. The
 //! acceptor's body is the reason for a refusal, if any. The dialer also states the length of its revocation list. After its
 //! greeting, the acceptor sends its own list if that is longer, also to a dialer that it refuses as revoked.
@@ -11,6 +12,7 @@
 //! added. A node of a site that the acceptor does not know is refused.
 
 use std::io;
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use pandofs_cluster_config::{ClusterDirectory, RevocationList, Revocations, get_certificate_name};
@@ -33,8 +35,10 @@ use crate::peer_certificate::PeerCertificate;
 use crate::reloading_key::ReloadingKey;
 use crate::socket::Socket;
 
-/// Covers the frames and the messages of all services.
-const PROTOCOL_VERSION: u16 = 4;
+/// A version covers the frames and the messages of all services. `docs/formats.md` has the rules for a new one.
+const PROTOCOL_VERSIONS: RangeInclusive<u16> = 4..=if cfg!(feature = "next-protocol") { 5 } else { 4 };
+/// The greetings of earlier versions name only one.
+const FIRST_RANGE_VERSION: u16 = 4;
 
 pub(crate) type Stream = TlsStream<Socket>;
 type LayoutHash = [u8; 16];
@@ -174,19 +178,25 @@ fn hash_layout(layout: &Layout) -> Vec<LayoutHash> {
     parts.map(|part| *blake3::hash(&part).as_bytes().first_chunk().expect("a hash has 32 bytes")).collect()
 }
 
-async fn write_greeting(stream: &mut Stream, body: &impl Serialize, trailer: &[u8]) -> io::Result<()> {
+fn encode_greeting(versions: RangeInclusive<u16>, body: &impl Serialize) -> Vec<u8> {
     let body = encode(body);
-    stream
-        .write_all(&[&PROTOCOL_VERSION.to_be_bytes(), &(body.len() as u16).to_be_bytes(), &*body, trailer].concat())
-        .await?;
+    [[*versions.start(), *versions.end(), body.len() as u16].map(u16::to_be_bytes).as_flattened(), &body].concat()
+}
+
+async fn write_greeting(stream: &mut Stream, body: &impl Serialize, trailer: &[u8]) -> io::Result<()> {
+    stream.write_all(&[&encode_greeting(PROTOCOL_VERSIONS, body), trailer].concat()).await?;
     stream.flush().await
 }
 
 async fn read_greeting<T: DeserializeOwned>(stream: &mut (impl AsyncRead + Unpin)) -> io::Result<T> {
-    let version = stream.read_u16().await?;
-    if version != PROTOCOL_VERSION {
-        let message = format!("the peer uses protocol version {version}; expected {PROTOCOL_VERSION}");
-        return Err(create_protocol_error(message));
+    let oldest = stream.read_u16().await?;
+    let newest = if oldest < FIRST_RANGE_VERSION { oldest } else { stream.read_u16().await? };
+    if oldest.max(*PROTOCOL_VERSIONS.start()) > newest.min(*PROTOCOL_VERSIONS.end()) {
+        let [theirs, own] = [oldest..=newest, PROTOCOL_VERSIONS].map(|versions| match versions.into_inner() {
+            (oldest, newest) if oldest == newest => oldest.to_string(),
+            (oldest, newest) => format!("{oldest} to {newest}"),
+        });
+        return Err(create_protocol_error(format!("the peer uses protocol version {theirs}; expected {own}")));
     }
     let mut body = vec![0; stream.read_u16().await?.into()];
     stream.read_exact(&mut body).await?;
@@ -204,18 +214,27 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_newer_protocol_is_refused_by_name() {
-        let newer = PROTOCOL_VERSION + 1;
-        let error = read_greeting::<()>(&mut &newer.to_be_bytes()[..]).now_or_never().unwrap().unwrap_err();
-        assert_eq!(error.to_string(), format!("the peer uses protocol version {newer}; expected {PROTOCOL_VERSION}"));
+    #[cfg(not(feature = "next-protocol"))]
+    fn a_peer_needs_a_common_protocol_version() {
+        let read = |greeting: &[u8]| {
+            read_greeting::<u8>(&mut &*greeting).now_or_never().unwrap().map_err(|error| error.to_string())
+        };
+        let create_refusal = |versions| Err(format!("the peer uses protocol version {versions}; expected 4"));
+        assert_eq!(read(&[0, 4, 0, 4, 0, 1, 7]), Ok(7));
+        assert_eq!(read(&encode_greeting(4..=5, &7u8)), Ok(7));
+        assert_eq!(read(&encode_greeting(5..=6, &7u8)), create_refusal("5 to 6"));
+        assert_eq!(read(&encode_greeting(5..=5, &7u8)), create_refusal("5"));
+        assert_eq!(read(&[0, 3, 0, 9]), create_refusal("3"));
     }
 
     #[test]
     fn a_changed_byte_gives_an_error_or_another_greeting() {
         let greeting = (Role::Client { is_root_trusted: false }, vec![[7; 16]]);
-        let body = encode(&greeting);
-        let encoded = [&PROTOCOL_VERSION.to_be_bytes(), &(body.len() as u16).to_be_bytes(), &*body].concat();
-        for (index, value) in (0..encoded.len()).flat_map(|index| (0..=u8::MAX).map(move |value| (index, value))) {
+        let encoded = encode_greeting(PROTOCOL_VERSIONS, &greeting);
+        // Other ranges of versions are valid too.
+        for (index, value) in
+            (2 * size_of::<u16>()..encoded.len()).flat_map(|index| (0..=u8::MAX).map(move |value| (index, value)))
+        {
             let mut changed = encoded.clone();
             changed[index] = value;
             let result = read_greeting::<(Role, Vec<LayoutHash>)>(&mut &changed[..]).now_or_never().unwrap();

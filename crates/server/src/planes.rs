@@ -7,6 +7,7 @@ use pandofs_chunks::{ChunkClient, ChunkOptions, ChunkServer, EpochSource};
 use pandofs_consensus::{Consensus, ConsensusOptions};
 use pandofs_namespace::NamespaceOptions;
 use pandofs_namespace::rows::{HISTORY_TAGS, combine_deltas};
+use pandofs_progress::list_absent_sites;
 use pandofs_runtime::SharedRuntime;
 use pandofs_runtime::disk::Disk;
 use pandofs_storage::{Database, LsmEngine, LsmOptions, copy_rows_to_history};
@@ -18,6 +19,8 @@ use crate::founding::guard_founding;
 use crate::scrub::{ScrubbedTables, run_scrub};
 use crate::status::StatusService;
 use crate::{DiskMonitor, ServerError};
+
+const ABSENT_SITE_QUERY_TIMEOUT: std::time::Duration = std::time::Duration::from_millis(500);
 
 /// The outside world of one event loop. Loops may share `runtime`, and those of different planes also `network`.
 pub struct LoopResources {
@@ -101,8 +104,10 @@ pub async fn start_data_plane(
     let database = Database::new(engine_runtime, engine.clone());
     runtime.spawn(run_scrub(runtime.clone(), engine, ScrubbedTables::ChunkIndex));
     let (router, site) = (ShardRouter::new(runtime.clone(), network.clone(), layout.clone()), address.node.site);
-    let epoch_source: EpochSource = Rc::new(move |epoch| Box::pin(find_attachment_epoch(router.clone(), site, epoch)));
-    ChunkServer::start(
+    let epoch_router = router.clone();
+    let epoch_source: EpochSource =
+        Rc::new(move |epoch| Box::pin(find_attachment_epoch(epoch_router.clone(), site, epoch)));
+    let server = ChunkServer::start(
         runtime,
         network,
         layout,
@@ -112,5 +117,10 @@ pub async fn start_data_plane(
         epoch_source,
     )
     .await
-    .map_err(ServerError::DataPlane)
+    .map_err(ServerError::DataPlane)?;
+    server.set_absent_site_source(Box::new(move || {
+        let (router, silence) = (router.clone(), ChunkOptions::default().read_timeout);
+        Box::pin(async move { list_absent_sites(&router, site, silence, ABSENT_SITE_QUERY_TIMEOUT).await })
+    }));
+    Ok(server)
 }

@@ -1,5 +1,6 @@
 //! The chunk server of one node: request validation and dispatch.
 
+mod absent_sites;
 mod announcement;
 mod background_pacer;
 mod balance;
@@ -34,6 +35,7 @@ use pandofs_runtime::{SharedRuntime, probe};
 use pandofs_storage::Database;
 use pandofs_transport::{CallError, Layout, NodeId, RequestLimit, Role, Service, SharedNetwork};
 
+use self::absent_sites::{AbsentSiteSource, AbsentSites};
 use self::announcement::Announcer;
 use self::balance::Balancer;
 use self::epoch_check::EpochCheck;
@@ -61,6 +63,7 @@ pub struct ChunkServer {
     store: Rc<Store>,
     replicas: Rc<Replicas>,
     epoch_check: EpochCheck,
+    absent_sites: AbsentSites,
     repair: Rc<Repair>,
     shipping: Rc<Shipping>,
     wan: Rc<Wan>,
@@ -108,6 +111,7 @@ impl ChunkServer {
             store,
             replicas,
             epoch_check: EpochCheck::new(epoch_source),
+            absent_sites: AbsentSites::default(),
             repair,
             shipping,
             wan,
@@ -179,6 +183,11 @@ impl ChunkServer {
         });
     }
 
+    /// Without one, each read waits for its whole timeout.
+    pub fn set_absent_site_source(&self, source: AbsentSiteSource) {
+        let _ = self.absent_sites.source.set(source);
+    }
+
     fn is_valid(&self, request: &Request) -> bool {
         match request {
             Request::Ping | Request::GetUsage | Request::GetStatus | Request::GetState | Request::ListLinks => true,
@@ -192,7 +201,9 @@ impl ChunkServer {
             }
             Request::Wan(request) => request.is_valid(self.layout.sites.len()),
             Request::Read { chunk, range } => chunk.is_valid() && chunk.is_aligned_range(range),
-            Request::Copy { chunk, .. } | Request::CheckPeers { chunk } => chunk.is_valid(),
+            Request::Copy { chunk, .. } | Request::CheckPeers { chunk } | Request::CheckSources { chunk } => {
+                chunk.is_valid()
+            }
             Request::Probe { chunks, .. } => chunks.len() <= MAX_BATCH_LENGTH && chunks.iter().all(ChunkId::is_valid),
             Request::Ensure { subtrees, purpose, .. } => {
                 let max_height = if purpose.is_read() { 0 } else { MAX_HEIGHT };
@@ -235,6 +246,10 @@ impl ChunkServer {
         let reply = match request {
             Request::Ping => Reply::Done,
             Request::CheckPeers { chunk } => to_reply(self.replicas.check_peers(&chunk)),
+            Request::CheckSources { chunk } => match self.absent_sites.are_only_sources(&self.replicas, &chunk).await {
+                true => Reply::Failed(ChunkError::Unavailable),
+                false => Reply::Done,
+            },
             Request::GetUsage => {
                 self.store.disks.get_usage().await.map_or(Reply::Failed(ChunkError::Unavailable), Reply::Usage)
             }

@@ -44,16 +44,19 @@ impl Caller {
     ) -> Result<Option<(FileGrant, Duration)>, Error> {
         let (client, inode) = (&self.client, request.file.inode);
         let (runtime, session) = (client.get_runtime(), client.get_session(client.get_home_shard(inode)));
-        let (mut last_epoch, mut advanced_at) = (None, runtime.get_monotonic_time());
+        let (started_at, call_timeout) = (runtime.get_monotonic_time(), client.get_call_timeout());
+        let (mut last_blocker, mut advanced_at) = (None, started_at);
         session.start_watch(client, request.file.buffer);
         let error = loop {
             let sent_at = runtime.get_monotonic_time();
-            match expect_reply!(client.send_call(Call::Acquire(request)).await?, Acquisition)? {
+            // The time in the queue counts toward the timeout, but leaves enough for a failover.
+            let timeout = call_timeout.saturating_sub(sent_at - started_at).max(call_timeout / 3);
+            match expect_reply!(client.send_call_with_timeout(Call::Acquire(request), timeout).await?, Acquisition)? {
                 Acquisition::Granted(grant) => return Ok(Some((*grant, sent_at))),
                 Acquisition::Fenced => return Ok(None),
                 Acquisition::Queued { .. } if !is_awaited() => break Error::Cancelled,
-                Acquisition::Queued { blocking_epoch } if blocking_epoch != last_epoch => {
-                    (last_epoch, advanced_at) = (blocking_epoch, sent_at)
+                Acquisition::Queued { blocking_epoch, term } if Some((blocking_epoch, term)) != last_blocker => {
+                    (last_blocker, advanced_at) = (Some((blocking_epoch, term)), runtime.get_monotonic_time())
                 }
                 Acquisition::Queued { .. } if sent_at > advanced_at + client.get_timeouts().queue => {
                     break Error::Contended;

@@ -54,6 +54,8 @@ pub(crate) struct PendingCall {
     pub recalls_own_cache: bool,
     /// The nodes no longer know its outcome, and no attempt can still take effect.
     pub has_expired: bool,
+    /// Lowers the call timeout.
+    pub max_timeout: Duration,
 }
 
 impl PendingCall {
@@ -67,6 +69,7 @@ impl PendingCall {
             leased_values: Vec::new(),
             recalls_own_cache: false,
             has_expired: false,
+            max_timeout: Duration::MAX,
         }
     }
 
@@ -285,7 +288,8 @@ impl Connection {
                 call.request.cache = read.map(|(_, read)| read.get_request());
             }
             let target = Target::Shard { shard, kind: classify_call(&call.request.call) };
-            let attempts = async { self.send_to_shard(call, shard, start + self.get_call_timeout()).await.transpose() };
+            let deadline = start + self.get_call_timeout().min(call.max_timeout);
+            let attempts = async { self.send_to_shard(call, shard, deadline).await.transpose() };
             match self.outage_detector.run_call(target, attempts, || self.wait_for_leader(shard)).await.transpose()? {
                 Some(Response::Leased(result, values)) => {
                     match read {

@@ -7,6 +7,7 @@ use std::time::Duration;
 use futures_util::future::{join, join_all, poll_immediate};
 use futures_util::stream::FuturesUnordered;
 use futures_util::{FutureExt, StreamExt};
+use pandofs_client::open_file::File;
 use pandofs_client::{
     AccessMask, AttributeChanges, Client, Credentials, Error, FileTime, Inode, OpenOptions, TimeUpdate,
 };
@@ -71,6 +72,52 @@ fn close_of_a_locked_file_is_refused_in_time() {
             assert!(elapsed <= REFUSAL_TIMEOUT, "close failed after {elapsed:?}");
         });
     }
+}
+
+/// A file of another client, which has been killed while it had the delegation.
+async fn open_abandoned_file(simulation: &Simulation, cluster: &SimulatedCluster, client: &Client) -> File {
+    let process = simulation.start_client(AUSTIN, true);
+    let holder = Client::new(process.create_router(cluster.layout.clone()), AUSTIN, Credentials::ROOT);
+    let held = holder.create_and_open(Inode::ROOT, b"file", 0o644, OpenOptions::WRITE).await.unwrap();
+    let file = client.create_and_open(Inode::ROOT, b"file", 0o644, OpenOptions::WRITE).await.unwrap();
+    held.append(b"unsaved").await.unwrap();
+    process.kill();
+    std::mem::forget(held);
+    file
+}
+
+#[test]
+fn the_wait_for_a_delegation_counts_toward_the_refusal() {
+    for (seed, inject_fault) in select_seeds(0..4).zip(FAULTS[..2].iter().cycle()) {
+        Simulation::run(seed, async |simulation| {
+            let (cluster, client, _) = start_site(simulation, 3).await;
+            let (file, start) = (open_abandoned_file(simulation, &cluster, &client).await, simulation.get_time());
+            let lose_quorum = async {
+                simulation.sleep((5 + seed as u32 % 4) * SECOND).await;
+                [1, 2].into_iter().for_each(|index| inject_fault(&cluster, NodeId { site: AUSTIN, index }));
+            };
+            join(file.append(b"new"), lose_quorum).await.0.unwrap_err();
+            let elapsed = simulation.get_time() - start;
+            assert!(elapsed <= REFUSAL_TIMEOUT, "the write failed after {elapsed:?}");
+        });
+    }
+}
+
+#[test]
+fn a_write_outwaits_a_dead_holder_through_changes_of_the_leader() {
+    Simulation::run(1, async |simulation| {
+        let (cluster, client, _) = start_site(simulation, 3).await;
+        let file = open_abandoned_file(simulation, &cluster, &client).await;
+        let restart_nodes = async {
+            for index in (0..3).cycle().take(15) {
+                cluster.kill_node(NodeId { site: AUSTIN, index });
+                simulation.sleep(SECOND / 2).await;
+                cluster.restart_node(NodeId { site: AUSTIN, index });
+                simulation.sleep(2 * SECOND).await;
+            }
+        };
+        assert_eq!(join(file.append(b"new"), restart_nodes).await.0, Ok(()));
+    });
 }
 
 #[test]

@@ -76,7 +76,7 @@ impl NamespaceService {
                 Decision::Wait(wait) if leader.get_time() < deadline => leader.wait_for_signal(wait, deadline).await?,
                 _ => {
                     let blocking_epoch = leader.get_machine().get_row(file.inode).map(|row| row.epoch);
-                    return Ok((Acquisition::Queued { blocking_epoch }, Vec::new()));
+                    return Ok((Acquisition::Queued { blocking_epoch, term: leader.term }, Vec::new()));
                 }
             }
         };

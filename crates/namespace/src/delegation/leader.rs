@@ -43,7 +43,7 @@ pub(crate) struct FileLeader {
     pub(super) shard: ShardId,
     pub(super) timeouts: LeaderTimeouts,
     pub(super) lock_queues: RefCell<LockQueues>,
-    term: u64,
+    pub(super) term: u64,
     is_deposed: Cell<bool>,
     machine: RefCell<Machine>,
     signals: RefCell<BTreeMap<Signal, Weak<Notify>>>,

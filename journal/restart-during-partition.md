@@ -34,6 +34,9 @@ pass on, a witness has.
 It asked only the witnesses that were still active. A model tester let the marker reach one witness, retired that one, and restored the site, which the other witness then verified
 (`retired_witness_hides_restore`). The row now lists the sites that were retired when it was written, and counts for nothing after a further retirement. A verified shard writes it again.
 
+It also sent the marker only directly. If the suspended site returned while the link between the other two failed, both held their writes, against P4. The suspended site
+now forwards the batches to a witness without keeping them.
+
 ## Limits of the argument
 
 - A witness counts only if it has verified its own history, because two sites that are restored together have both lost the marker. So two sites that restart during one partition both wait.

@@ -72,6 +72,10 @@ impl Suspension {
         if self.marker.is_none() && has_witness && has_all_witnesses { self.sites.clone() } else { Vec::new() }
     }
 
+    pub fn awaits_witness(&self, site: SiteId) -> bool {
+        self.marker.is_some() && !self.sites.contains(&site)
+    }
+
     fn iterate_witnesses(&self, contacts: &Contacts) -> impl Iterator<Item = (SiteId, u64)> {
         contacts.positions.iter().copied().filter(|(site, _)| !self.sites.contains(site))
     }

@@ -479,6 +479,22 @@ fn a_suspension_counts_after_the_retirement_of_a_witness_only_if_it_was_renewed(
 }
 
 #[test]
+fn a_suspended_site_forwards_the_marker_around_a_broken_link() {
+    for seed in select_seeds(0..4) {
+        Simulation::run(seed, async |simulation| {
+            let cluster = Cluster::start(simulation, 3);
+            suspend_last_site(simulation, &cluster).await;
+            simulation.heal_network();
+            simulation.cut_link(SITES[0], SITES[1]);
+            for index in 0..3 {
+                Client::new(&cluster, index).transfer_amount().await;
+            }
+            wait_for_replication(&cluster.administrator, &SITES, &SITES, 15 * SECOND).await.unwrap();
+        });
+    }
+}
+
+#[test]
 fn a_suspension_ends_once_a_witness_is_reached_retired_or_waived() {
     for (seed, remedy) in (0..).zip(["reach", "retire", "accept"]) {
         Simulation::run(seed, async |simulation| {

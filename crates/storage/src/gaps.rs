@@ -23,6 +23,9 @@ const MAX_GAP_COUNT: usize = 1024;
 /// scan costs no additional seek, and is recorded at any length.
 const MIN_HIDDEN_ROW_COUNT: u64 = 32;
 
+/// Checking a gap against a layer costs about as much as passing this many rows.
+const MIN_CHECKED_ROW_COUNT: u64 = 8;
+
 struct Gap {
     range: KeyRange,
     /// The rows that scans have passed in this gap. The gaps that save the least are evicted first.
@@ -125,9 +128,12 @@ impl Gaps {
     }
 
     /// Ends each gap at the key that `find_end` returns for it, if any. Sealing the active layer requires that no gap
-    /// contains one of its rows.
+    /// contains one of its rows. Each step of a merge seals it, so the gaps that are not worth a call of `find_end` are dropped.
     pub fn truncate_gaps(&mut self, mut find_end: impl FnMut(&KeyRange) -> Option<Bytes>) {
-        self.0.retain(|_, Gap { range, .. }| {
+        self.0.retain(|_, Gap { range, hidden_row_count }| {
+            if *hidden_row_count < MIN_CHECKED_ROW_COUNT {
+                return false;
+            }
             if let Some(end) = find_end(range) {
                 range.end = Some(get_stable_bound(end));
             }

@@ -100,6 +100,7 @@ describe the code as it was when they were written. [The manual](../README.md#do
 - [Overlapping the stages of a merge](merge-pipeline.md)
 - [Large cuts: lock sets, sorted runs and the worker pool](large-cuts.md)
 - [Catch-up is slower than in 0.3.0](catch-up-regression.md)
+- [The catch-up of five sites](five-site-catch-up.md)
 - [The topology shard](topology-shard.md)
 - [Merges on a second copy of the topology](topology-worker.md)
 - [The apply path](apply-path.md)

@@ -38,7 +38,7 @@ Even without the rule, this catch-up is no faster than that of 0.3.0. The gains 
 
 1. Let the topology shard know which directories are barriers, and drop a departure before the comparison if none is above its former parent.
    The proof must cover a narrowing that races the merge, and a barrier that the same merge creates.
-2. Measure every change of the merge with five origins and a partition, not only with the replay. Run 10 million operations, and `--shared-paths`.
+2. Measure every change of the merge with five origins and a partition, not only with the replay. Run 10 million operations, and `--shared-paths`. That is in [the catch-up of five sites](five-site-catch-up.md).
 
 ## The cost of filesets
 

@@ -69,6 +69,8 @@ Resolving ownership registers took 3%, and now has a direct path for a single as
 
 ## Open points
 
+[The catch-up of five sites](five-site-catch-up.md) has the later measurements, and has settled some of these.
+
 - **The target is not verified.** On 32 idle cores, `catch-up --backlog 3000000` on five sites did not end within 130 s in three runs, set-up included. Version 0.3.0 needs
   85 to 90 s. The phase that is slower is not known. One untested guess: saturated sites write about `min_run_bytes` in each step, so they may install
   many small runs, each of which deepens the table and hastens a checkpoint.

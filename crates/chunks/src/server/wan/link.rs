@@ -8,6 +8,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures_util::FutureExt;
 use futures_util::future::{Either, join_all, select};
 use pandofs_transport::{NodeId, Service, SiteId};
 use tokio::sync::Notify;
@@ -259,6 +260,8 @@ impl Link {
         loop {
             let is_draining = self.state.borrow().is_draining();
             if is_draining { runtime.sleep(DRAINING_REPORT_DELAY) } else { runtime.yield_now() }.await;
+            // The report covers the changes during that wait.
+            self.changed.notified().now_or_never();
             let report = self.create_report();
             let is_idle = report.demands.is_empty() && report.spent_bytes == report.released_bytes;
             if let Some(grant) = self.send_report(report).await {

@@ -100,7 +100,7 @@ impl<'a> TreeWriter<'a> {
         let chunk = ChunkId::compute(data);
         let epochs = self.client.get_epochs();
         let message = PutMessage::new(chunk, data, epochs.added, epochs.placement);
-        self.uploads.borrow_mut().push(self.client.start_upload(message, drop));
+        self.uploads.borrow_mut().push(self.client.start_upload(data.len(), move || message, drop));
         chunk
     }
 

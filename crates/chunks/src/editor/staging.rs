@@ -7,7 +7,7 @@
 use std::mem;
 use std::ops::Range;
 use std::rc::Rc;
-use std::sync::{Arc, Weak};
+use std::sync::{Arc, LazyLock, Weak};
 
 use bytes::Bytes;
 use parking_lot::Mutex;
@@ -18,11 +18,14 @@ use crate::protocol::{PUT_HEADER_BYTES, PutMessage, Subtree};
 use crate::single_flight::TaskHandle;
 use crate::{ChunkClient, ChunkEpochs, ChunkError};
 
+/// Hashes the bytes at its first use, on any thread.
+type LazyMessage = Arc<LazyLock<PutMessage, Box<dyn FnOnce() -> PutMessage + Send>>>;
+
 enum State {
     /// The bytes follow [`PUT_HEADER_BYTES`] of free space.
     Open(Vec<u8>),
-    Uploading(PutMessage, TaskHandle<Result<(), ChunkError>>),
-    Failed(PutMessage, ChunkError),
+    Uploading(LazyMessage, TaskHandle<Result<(), ChunkError>>),
+    Failed(LazyMessage, ChunkError),
     /// With the epochs of the upload.
     Durable(ChunkId, ChunkEpochs),
 }
@@ -57,23 +60,27 @@ impl StagedChunk {
     }
 
     /// Seals the chunk if it is open, and repeats its upload if that has failed.
-    pub fn start_upload(self: &Arc<Self>, client: &Rc<ChunkClient>) -> ChunkId {
+    pub fn start_upload(self: &Arc<Self>, client: &Rc<ChunkClient>) {
         let mut state = self.0.lock();
-        let message = match &mut *state {
+        let (message, length): (LazyMessage, _) = match &mut *state {
             State::Open(buffer) => {
-                let epochs = client.get_epochs();
-                PutMessage::from_buffer(mem::take(buffer), epochs.added, epochs.placement)
+                let (epochs, length, buffer) =
+                    (client.get_epochs(), buffer.len() - PUT_HEADER_BYTES, mem::take(buffer));
+                let create_message = move || PutMessage::from_buffer(buffer, epochs.added, epochs.placement);
+                (Arc::new(LazyLock::new(Box::new(create_message))), length)
             }
-            State::Failed(message, _) => message.clone(),
-            State::Uploading(PutMessage { chunk, .. }, _) | State::Durable(chunk, _) => return *chunk,
+            State::Failed(message, _) => (message.clone(), message.chunk.get_length()),
+            State::Uploading(..) | State::Durable(..) => return,
         };
-        let (staged, retained, chunk, epochs) = (self.clone(), message.clone(), message.chunk, message.get_epochs());
-        let upload = client.start_upload(message.clone(), move |result| {
-            *staged.0.lock() =
-                result.map_or_else(|error| State::Failed(retained, error), |()| State::Durable(chunk, epochs));
+        let (staged, retained, shared) = (self.clone(), message.clone(), message.clone());
+        let get_message = move || PutMessage::clone(&shared);
+        let upload = client.start_upload(length, get_message, move |result| {
+            *staged.0.lock() = match result {
+                Ok(()) => State::Durable(retained.chunk, retained.get_epochs()),
+                Err(error) => State::Failed(retained, error),
+            };
         });
         *state = State::Uploading(message, upload);
-        chunk
     }
 
     /// The result of the latest upload.
@@ -113,25 +120,24 @@ impl StagedBytes {
 
 /// The chunks of one file that are not yet durable, oldest first. Edits own them, so they go when no edit needs them.
 #[derive(Default)]
-pub struct Staging(Vec<Weak<StagedChunk>>);
+pub struct Staging {
+    chunks: Vec<Weak<StagedChunk>>,
+    /// A writer that has filled one chunk probably fills the next, so its buffer should not grow in steps.
+    is_newest_full: bool,
+}
 
 impl Staging {
     /// Copies as much of `data` as fits the open chunk, and returns its position and length.
     pub fn stage_bytes(&mut self, client: &Rc<ChunkClient>, data: &[u8]) -> (StagedBytes, usize) {
-        let (newest, capacity) = (self.0.last().and_then(Weak::upgrade), client.options.chunk_bytes);
-        // A writer that has filled one chunk probably fills the next, so its buffer should not grow in steps.
-        let follows_full_chunk = newest
-            .as_ref()
-            .and_then(|chunk| chunk.get_upload())
-            .is_some_and(|(subtree, _)| subtree.chunk.get_length() == capacity);
+        let (newest, capacity) = (self.chunks.last().and_then(Weak::upgrade), client.options.chunk_bytes);
         let chunk = newest.filter(|chunk| matches!(*chunk.0.lock(), State::Open(_))).unwrap_or_else(|| {
             let mut buffer = Vec::with_capacity(
-                PUT_HEADER_BYTES + if follows_full_chunk { capacity } else { data.len().min(capacity) },
+                PUT_HEADER_BYTES + if self.is_newest_full { capacity } else { data.len().min(capacity) },
             );
             buffer.resize(PUT_HEADER_BYTES, 0);
             let chunk = Arc::new(StagedChunk(Mutex::new(State::Open(buffer))));
-            self.0.retain(|old| old.upgrade().is_some_and(|old| !matches!(*old.0.lock(), State::Durable(..))));
-            self.0.push(Arc::downgrade(&chunk));
+            self.chunks.retain(|old| old.upgrade().is_some_and(|old| !matches!(*old.0.lock(), State::Durable(..))));
+            self.chunks.push(Arc::downgrade(&chunk));
             chunk
         });
         let (offset, length) = {
@@ -141,7 +147,8 @@ impl Staging {
             buffer.extend_from_slice(&data[..length]);
             (offset, length)
         };
-        if offset + length == capacity {
+        self.is_newest_full = offset + length == capacity;
+        if self.is_newest_full {
             chunk.start_upload(client);
         }
         (StagedBytes { chunk, offset }, length)
@@ -149,7 +156,7 @@ impl Staging {
 
     /// Copies `data` if the open chunk still has space after it, so that no upload must start, and no upload has failed.
     pub fn try_stage_bytes(&self, data: &[u8], capacity: usize) -> Option<StagedBytes> {
-        let chunk = self.0.last()?.upgrade().filter(|_| self.list_failed_chunks().is_empty())?;
+        let chunk = self.chunks.last()?.upgrade().filter(|_| self.list_failed_chunks().is_empty())?;
         let State::Open(buffer) = &mut *chunk.0.lock() else { return None };
         let offset = buffer.len() - PUT_HEADER_BYTES;
         (offset + data.len() < capacity).then(|| {
@@ -159,6 +166,10 @@ impl Staging {
     }
 
     pub fn list_failed_chunks(&self) -> Vec<Arc<StagedChunk>> {
-        self.0.iter().filter_map(Weak::upgrade).filter(|chunk| matches!(*chunk.0.lock(), State::Failed(..))).collect()
+        self.chunks
+            .iter()
+            .filter_map(Weak::upgrade)
+            .filter(|chunk| matches!(*chunk.0.lock(), State::Failed(..)))
+            .collect()
     }
 }

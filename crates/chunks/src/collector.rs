@@ -13,55 +13,36 @@
 //! A reference is thus in the snapshot, or its chunks have stamps of at least `E`. Neither clocks nor the uniqueness of
 //! the collector matter for that.
 //!
+//! In step 3, each node first lists the chunks that it holds. [`Marker`]s then send each mark to the *candidates* of its chunk: the homes and
+//! spares in the round's [`MarkPlan`]. A node sweeps only after all markers have confirmed that it has their marks, and frees only listed
+//! chunks of which it is a candidate. The balancer hands the others over. So the work of a round is linear in the references and the chunks.
+//!
 //! The leases of all sites are roots too. A round sweeps only after it has listed them, and has read each page or proved
 //! that no node of the site holds it. The children of such a page are left unmarked, if the site does not count as holding
 //! that version: its origin keeps them. Before that, every chunk node stores `E` durably, so a fetch of the page that is in
 //! progress protects the children in `E` or fetches them again.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::ops::RangeInclusive;
 use std::rc::Rc;
 
-use futures_util::StreamExt;
-use futures_util::future::join_all;
-use futures_util::stream::FuturesUnordered;
-use pandofs_runtime::HashSet;
+use futures_util::future::{join, join_all};
 use pandofs_transport::{NodeId, REPLICA_COUNT, Service, SiteId};
-use tokio::sync::OnceCell;
 
-use crate::chunk::{ChunkId, Fingerprint};
 use crate::lease::LEASE_DELAY;
-use crate::manifest::decode_page;
-use crate::placement::{list_chunk_nodes, list_members};
-use crate::protocol::{NodeState, Reply, Request, Subtree, SweepBatch, encode_message, list_subtrees};
+use crate::marker::{MarkKind, MarkPlan, MarkReport, Marker};
+use crate::placement::list_members;
+use crate::protocol::{NodeState, Reply, Request, Subtree, SweepOrder, encode_message};
 use crate::replicas::Replicas;
-use crate::snapshot_usage::SnapshotMarks;
-use crate::{ChunkClient, ChunkError, Manifest, SnapshotSpan, SnapshotUsage};
+use crate::{ChunkClient, ChunkError, SnapshotUsage};
 
-/// The fingerprints in one request.
-const SWEEP_BATCH_LENGTH: usize = 8192;
-const PAGE_CONCURRENCY: usize = 32;
-/// Bounds memory. Beyond it, a traversal can read a page again.
-const MAX_VISITED_PAGE_COUNT: usize = 1 << 19;
-
-#[derive(Default)]
-pub struct ReferenceBatch {
-    pub manifests: Vec<Manifest>,
-    /// Further manifests, of which the site counts as holding all data. A missing page of theirs is lost, and can return with
-    /// a removed node, so the chunks below it must stay.
-    pub complete_manifests: Vec<Manifest>,
-    /// Further manifests, to which only these snapshots of the tree refer.
-    pub snapshot_manifests: BTreeMap<SnapshotSpan, Vec<Manifest>>,
-}
-
-/// A snapshot of the manifests that a site refers to, which can be scanned repeatedly.
+/// A snapshot of the manifests that a site refers to.
 pub trait References {
     type Error: From<ChunkError>;
 
-    fn restart_scan(&mut self);
-
-    /// The next manifests, or `None` at the end.
-    fn scan_manifests(&mut self) -> impl Future<Output = Result<Option<ReferenceBatch>, Self::Error>>;
+    /// Passes each manifest to a [`Marker`] for `plan`, and returns the reports of all those markers. The flag tells whether
+    /// some references will end without a change of the site's files.
+    fn mark_manifests(&mut self, plan: &MarkPlan)
+    -> impl Future<Output = Result<(Vec<MarkReport>, bool), Self::Error>>;
 
     /// Is called at the end of a round that has swept.
     fn record_snapshot_usage(&mut self, _usage: SnapshotUsage) {}
@@ -123,136 +104,19 @@ impl NodePoll {
     }
 }
 
-/// The marked chunks within a range of fingerprints. The range shrinks as needed to bound memory.
-struct MarkSet {
-    range: RangeInclusive<Fingerprint>,
-    marks: Vec<Fingerprint>,
-    snapshot_marks: SnapshotMarks,
-    capacity: usize,
-}
-
-impl MarkSet {
-    fn insert(&mut self, fingerprint: Fingerprint) {
-        if self.range.contains(&fingerprint) {
-            self.marks.push(fingerprint);
-        }
-        if self.marks.len() >= 2 * self.capacity {
-            self.sort_and_trim();
-        }
-    }
-
-    fn insert_for_snapshots(&mut self, chunk: ChunkId, span: SnapshotSpan) {
-        // Such a mark takes several times the memory of another.
-        let capacity = self.capacity.div_ceil(4);
-        if self.range.contains(&chunk.get_fingerprint())
-            && let Some(first_excluded) = self.snapshot_marks.insert(chunk, span, capacity)
-            && self.range.contains(&first_excluded)
-        {
-            self.range = *self.range.start()..=first_excluded - 1;
-        }
-    }
-
-    /// Completes `marks`, and adds the chunks that are not `leased` and that only snapshots refer to, to `usage`.
-    fn finish(&mut self, leased: &BTreeSet<Fingerprint>, usage: &mut SnapshotUsage) {
-        self.sort_and_trim();
-        let Self { range, marks, snapshot_marks, .. } = self;
-        let is_unmarked =
-            |fingerprint: &Fingerprint| range.contains(fingerprint) && marks.binary_search(fingerprint).is_err();
-        let mut added =
-            std::mem::take(snapshot_marks).measure_chunks(is_unmarked, |each| !leased.contains(each), usage);
-        marks.append(&mut added);
-        marks.sort_unstable();
-    }
-
-    fn sort_and_trim(&mut self) {
-        self.marks.retain(|fingerprint| self.range.contains(fingerprint));
-        self.marks.sort_unstable();
-        self.marks.dedup();
-        if let Some(first_excluded) = self.marks.get(self.capacity) {
-            self.range = *self.range.start()..=first_excluded - 1;
-            self.marks.truncate(self.capacity);
-        }
-    }
-}
-
-/// Finds the chunks below the roots of one round.
-struct Traversal<'a> {
-    replicas: &'a Rc<Replicas>,
-    epoch: u64,
-    /// Whether all nodes have stored `epoch` durably. They are asked when the first page is unreadable.
-    is_epoch_stored: OnceCell<bool>,
-}
-
-impl Traversal<'_> {
-    /// Calls `mark_chunk` for each chunk of the subtrees `pending`, except below `visited_pages`, which it extends. If
-    /// `is_complete`, every page must be readable.
-    async fn mark_subtrees(
-        &self,
-        mut pending: Vec<Subtree>,
-        is_complete: bool,
-        visited_pages: &mut HashSet<(Subtree, bool)>,
-        mut mark_chunk: impl FnMut(ChunkId),
-    ) -> Result<(), ChunkError> {
-        let mut reads = FuturesUnordered::new();
-        loop {
-            while reads.len() < PAGE_CONCURRENCY
-                && let Some(subtree) = pending.pop()
-            {
-                mark_chunk(subtree.chunk);
-                if visited_pages.len() >= MAX_VISITED_PAGE_COUNT {
-                    visited_pages.clear();
-                }
-                if subtree.height > 0 && visited_pages.insert((subtree, is_complete)) {
-                    reads.push(self.list_children(subtree, is_complete));
-                }
-            }
-            let Some(children) = reads.next().await else { return Ok(()) };
-            pending.extend(children?);
-        }
-    }
-
-    async fn list_children(
-        &self,
-        Subtree { chunk, height }: Subtree,
-        is_complete: bool,
-    ) -> Result<Vec<Subtree>, ChunkError> {
-        let page = match self.replicas.read_local(chunk, chunk.get_full_range()).await {
-            Some(page) => page,
-            None if !is_complete && self.confirm_absence(chunk).await => return Ok(Vec::new()),
-            // The page is read without being stored: the disks can be full.
-            None => self.replicas.read_from_holders(chunk, |node| !self.replicas.rpc.check_suspect(node)).await?,
-        };
-        // No reader can reach a chunk through a malformed page.
-        Ok(decode_page(&page, height).map_or_else(|_| Vec::new(), |entries| list_subtrees(&entries)))
-    }
-
-    /// Whether it is certain that no node of this site holds `page`, at a time when all of them have stored the epoch.
-    async fn confirm_absence(&self, page: ChunkId) -> bool {
-        let Replicas { membership, site, .. } = &**self.replicas;
-        let store_epoch = async || {
-            let payload = encode_message(&Request::StoreEpoch { epoch: self.epoch }, &[]);
-            let calls = list_chunk_nodes(membership, *site)
-                .into_iter()
-                .map(|node| self.replicas.call_node(node, payload.clone()));
-            join_all(calls).await.iter().all(|reply| matches!(reply, Ok(Reply::Done)))
-        };
-        *self.is_epoch_stored.get_or_init(store_epoch).await
-            // A chunk that is moving between nodes can be missed by the probes.
-            && membership.get_map(*site).chunk_nodes.previous.is_empty()
-            && self.replicas.is_chunk_absent(page, &[*site], 0).await == Ok(true)
-    }
-}
-
 pub struct Collector {
     replicas: Rc<Replicas>,
-    mark_capacity: usize,
 }
 
 impl Collector {
-    /// `client` must have a node's certificate. The references are scanned once per `mark_capacity` live chunks, each of
-    /// which takes up to 16 bytes of memory.
-    pub fn new(client: &ChunkClient, mark_capacity: usize) -> Self {
-        Self { replicas: client.replicas.create_for_service(Service::ChunkPeer), mark_capacity: mark_capacity.max(1) }
+    /// `client` must have a node's certificate.
+    pub fn new(client: &ChunkClient) -> Self {
+        Self { replicas: client.replicas.create_for_service(Service::ChunkPeer) }
+    }
+
+    /// `plan` can be that of another node's collector.
+    pub fn create_marker(&self, plan: MarkPlan) -> Marker {
+        Marker::new(self.replicas.clone(), plan)
     }
 
     /// `peer_sites` are the other sites that are not retired.
@@ -300,7 +164,11 @@ impl Collector {
         epoch: u64,
         references: &mut R,
     ) -> Result<bool, R::Error> {
-        self.replicas.runtime.sleep(LEASE_DELAY).await;
+        let chunk_nodes = self.replicas.membership.get_map(self.replicas.site).chunk_nodes.clone();
+        let incarnations = poll.nodes.iter().map(|(node, state)| (node.index, state.incarnation)).collect();
+        let mut plan = MarkPlan { epoch, chunk_nodes, incarnations };
+        let start_marking = self.call_nodes(&mut plan, |incarnation| Request::StartMarking { incarnation, epoch });
+        join(start_marking, self.replicas.runtime.sleep(LEASE_DELAY)).await;
         let polled_nodes = poll.nodes.iter().map(|(node, _)| *node).collect();
         let mut leases =
             self.replicas.list_leases(self.replicas.site, polled_nodes).await.ok_or(ChunkError::Unavailable)?;
@@ -308,41 +176,32 @@ impl Collector {
         if poll.is_blocked_by(&peer_leases) {
             return Ok(true);
         }
-        let (mut next_start, mut has_deferred, mut nodes) =
-            (Some(0), peer_leases != poll.peer_leases, poll.nodes.clone());
         leases.extend(references.update_peer_leases(&peer_leases).await?);
-        let traversal = Traversal { replicas: &self.replicas, epoch, is_epoch_stored: OnceCell::new() };
-        let (mut leased, mut usage) = (BTreeSet::new(), SnapshotUsage::default());
-        let mark_leased = |chunk: ChunkId| leased.extend([chunk.get_fingerprint()]);
-        let list_roots =
-            |manifests: Vec<Manifest>| manifests.iter().flat_map(|each| list_subtrees(each.get_root())).collect();
-        traversal.mark_subtrees(Vec::from_iter(leases), false, &mut HashSet::default(), mark_leased).await?;
-        while let Some(start) = next_start {
-            let mut set = MarkSet {
-                range: start..=Fingerprint::MAX,
-                marks: Vec::new(),
-                snapshot_marks: SnapshotMarks::default(),
-                capacity: self.mark_capacity,
-            };
-            let mut visited_pages = HashSet::default();
-            references.restart_scan();
-            while let Some(batch) = references.scan_manifests().await? {
-                for (manifests, is_complete) in [(batch.manifests, false), (batch.complete_manifests, true)] {
-                    let mark_chunk = |chunk: ChunkId| set.insert(chunk.get_fingerprint());
-                    traversal.mark_subtrees(list_roots(manifests), is_complete, &mut visited_pages, mark_chunk).await?;
-                }
-                for (span, manifests) in batch.snapshot_manifests {
-                    let mark_chunk = |chunk| set.insert_for_snapshots(chunk, span);
-                    traversal.mark_subtrees(list_roots(manifests), false, &mut HashSet::default(), mark_chunk).await?;
-                }
-            }
-            set.finish(&leased, &mut usage);
-            let has_evictable_chunks = usage.find_eviction_limit().is_some();
-            has_deferred |= self.sweep_range(&mut nodes, epoch, &set, &leased, has_evictable_chunks).await;
-            next_start = set.range.end().checked_add(1);
+        let mut marker = self.create_marker(plan.clone());
+        marker.mark_subtrees(Vec::from_iter(leases), MarkKind::Leased, false).await?;
+        let lease_report = marker.finish().await;
+        let (reports, has_temporary_references) = references.mark_manifests(&plan).await?;
+        for report in reports.into_iter().chain([lease_report]) {
+            plan.incarnations.retain(|index, _| !report.failed_indexes.contains(index));
         }
+
+        let mut usage = SnapshotUsage::default();
+        for reply in self.call_nodes(&mut plan, |incarnation| Request::MeasureSnapshots { incarnation, epoch }).await {
+            if let Reply::SnapshotUsage(node_usage) = reply {
+                usage.add_usage(node_usage);
+            }
+        }
+        let order = SweepOrder {
+            epoch,
+            chunk_nodes: plan.chunk_nodes.clone(),
+            has_evictable_chunks: usage.find_eviction_limit().is_some(),
+            has_temporary_references,
+        };
+        let replies =
+            self.call_nodes(&mut plan, |incarnation| Request::Sweep { incarnation, order: order.clone() }).await;
         references.record_snapshot_usage(usage);
-        Ok(has_deferred || nodes.len() < poll.nodes.len())
+        let swept_count = replies.iter().filter(|reply| matches!(reply, Reply::Swept { has_deferred: false })).count();
+        Ok(has_temporary_references || peer_leases != poll.peer_leases || swept_count < poll.nodes.len())
     }
 
     /// A site that does not answer is asked through one that does.
@@ -367,39 +226,16 @@ impl Collector {
         leases
     }
 
-    /// Removes the nodes that fail from `nodes`. Every node gets all marks, because chunks can be moving between nodes.
-    async fn sweep_range(
-        &self,
-        nodes: &mut Vec<(NodeId, NodeState)>,
-        epoch: u64,
-        set: &MarkSet,
-        leased: &BTreeSet<Fingerprint>,
-        has_evictable_chunks: bool,
-    ) -> bool {
-        let (mut start, mut remaining, mut has_deferred) = (*set.range.start(), &set.marks[..], false);
-        loop {
-            let (referenced, rest) = remaining.split_at(remaining.len().min(SWEEP_BATCH_LENGTH));
-            let fingerprints = start..=rest.first().map_or(*set.range.end(), |next| next - 1);
-            let leased = leased.range(fingerprints.clone()).copied().collect();
-            let batch =
-                SweepBatch { epoch, fingerprints, referenced: referenced.to_vec(), leased, has_evictable_chunks };
-            let results = join_all(nodes.iter().map(|(node, state)| self.send_batch(*node, state, &batch))).await;
-            has_deferred |= results.contains(&Some(true));
-            let mut results = results.iter();
-            nodes.retain(|_| results.next().is_some_and(Option::is_some));
-            let Some(next) = rest.first() else { return has_deferred };
-            (start, remaining) = (*next, rest);
-        }
-    }
-
-    async fn send_batch(&self, node: NodeId, state: &NodeState, batch: &SweepBatch) -> Option<bool> {
-        let payload = encode_message(&Request::Sweep { incarnation: state.incarnation, batch: batch.clone() }, &[]);
-        loop {
-            match self.replicas.call_node(node, payload.clone()).await.ok()? {
-                Reply::Swept { has_deferred } => return Some(has_deferred),
-                Reply::Pending => {}
-                _ => return None,
-            }
-        }
+    /// Sends each node of `plan` the request for its incarnation, and removes those that fail.
+    async fn call_nodes(&self, plan: &mut MarkPlan, create_request: impl Fn(u64) -> Request) -> Vec<Reply> {
+        let call_node = async |(&index, &incarnation): (&u16, &u64)| {
+            let (node, payload) =
+                (NodeId { site: self.replicas.site, index }, encode_message(&create_request(incarnation), &[]));
+            Some((index, self.replicas.call_until_done(node, payload).await?))
+        };
+        let replies =
+            BTreeMap::from_iter(join_all(plan.incarnations.iter().map(call_node)).await.into_iter().flatten());
+        plan.incarnations.retain(|index, _| replies.contains_key(index));
+        replies.into_values().collect()
     }
 }

@@ -10,7 +10,7 @@ use std::cmp::Reverse;
 use std::collections::BTreeSet;
 
 use pandofs_runtime::hash::mix_bits;
-use pandofs_transport::{Membership, NodeId, NodeSet, REPLICA_COUNT, SiteId};
+use pandofs_transport::{ChunkNodes, Membership, NodeId, NodeSet, REPLICA_COUNT, SiteId};
 
 use crate::chunk::ChunkId;
 use crate::replicas::QUORUM;
@@ -88,6 +88,17 @@ pub fn list_fallback_nodes(membership: &Membership, site: SiteId, chunk: &ChunkI
         }
     }
     nodes.split_off(REPLICA_COUNT)
+}
+
+/// The indexes of the homes and spares of `chunk` in all sets of `chunk_nodes`, starting with its first home.
+pub fn list_candidates(chunk_nodes: &ChunkNodes, chunk: &ChunkId) -> Vec<u16> {
+    let mut indexes = Vec::with_capacity(CANDIDATE_COUNT);
+    for (index, _) in chunk_nodes.list_sets().flat_map(|set| rank_members(set, chunk, CANDIDATE_COUNT)) {
+        if !indexes.contains(&index) {
+            indexes.push(index);
+        }
+    }
+    indexes
 }
 
 /// The nodes of `site` that are not removed.

@@ -4,14 +4,15 @@
 //! a body of raw bytes that the receiver uses without a copy. Every request is idempotent. Epochs are
 //! described in the `collector` module, and placement epochs in the `fence` module.
 
-use std::ops::{Range, RangeInclusive};
+use std::collections::BTreeMap;
+use std::ops::Range;
 use std::time::Duration;
 
 use bytes::Bytes;
 use pandofs_runtime::SharedRuntime;
 use pandofs_runtime::codec::{decode, encode};
 use pandofs_runtime::disk::DiskUsage;
-use pandofs_transport::{SiteId, SiteMap};
+use pandofs_transport::{ChunkNodes, SiteId, SiteMap};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
@@ -19,7 +20,7 @@ use crate::chunk::{ChunkId, Fingerprint, MAX_CHUNK_BYTES};
 use crate::compression::compress_if_useful;
 use crate::manifest::{Entry, MAX_PAGE_ENTRY_COUNT};
 use crate::wan_protocol::{WanReply, WanRequest};
-use crate::{ChunkEpochs, ChunkError, ChunkStatus, LinkStatus, Priority};
+use crate::{ChunkEpochs, ChunkError, ChunkStatus, LinkStatus, Priority, SnapshotSpan, SnapshotUsage};
 
 const WIRE_VERSION: u8 = 1;
 
@@ -80,10 +81,11 @@ pub enum Request {
     ListSiteLeases {
         site: SiteId,
     },
-    /// Refused unless the node still has `incarnation`.
+    /// Ends the round of its epoch on the node. Like the other requests of a round, it is refused unless the node still has
+    /// `incarnation`, and has started no later round.
     Sweep {
         incarnation: u64,
-        batch: SweepBatch,
+        order: SweepOrder,
     },
     /// Asks the node to send the other nodes the chunks that they lack. The nodes with `relay_indexes` pass it on.
     Balance {
@@ -114,6 +116,20 @@ pub enum Request {
     CheckSources {
         chunk: ChunkId,
     },
+    /// Starts a round on the node, which lists its chunks as unmarked. A repetition keeps the marks.
+    StartMarking {
+        incarnation: u64,
+        epoch: u64,
+    },
+    Mark {
+        incarnation: u64,
+        epoch: u64,
+        batch: MarkBatch,
+    },
+    MeasureSnapshots {
+        incarnation: u64,
+        epoch: u64,
+    },
 }
 
 impl Request {
@@ -123,6 +139,15 @@ impl Request {
             Self::Put { epoch, .. } | Self::Copy { epoch, .. } => Some(epoch),
             Self::Ensure { epoch, .. } | Self::StoreEpoch { epoch } => Some(epoch),
             Self::Probe { retain_epoch, .. } => retain_epoch,
+            _ => None,
+        }
+    }
+
+    /// The process to which a request of a round is addressed.
+    pub fn get_incarnation(&self) -> Option<u64> {
+        match *self {
+            Self::StartMarking { incarnation, .. } | Self::Mark { incarnation, .. } => Some(incarnation),
+            Self::MeasureSnapshots { incarnation, .. } | Self::Sweep { incarnation, .. } => Some(incarnation),
             _ => None,
         }
     }
@@ -144,6 +169,9 @@ impl Request {
                 | Self::ConfirmAudit { .. }
                 | Self::ListLeases { .. }
                 | Self::ListSiteLeases { .. }
+                | Self::StartMarking { .. }
+                | Self::Mark { .. }
+                | Self::MeasureSnapshots { .. }
                 | Self::Sweep { .. }
                 | Self::Balance { .. }
                 | Self::StoreEpoch { .. }
@@ -168,26 +196,24 @@ pub struct NodeState {
     pub is_filling: bool,
 }
 
-/// The marks within one range of fingerprints. Both lists are sorted.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct SweepBatch {
-    pub epoch: u64,
-    pub fingerprints: RangeInclusive<Fingerprint>,
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub struct MarkBatch {
     /// Everything below a referenced page is referenced too.
     pub referenced: Vec<Fingerprint>,
     pub leased: Vec<Fingerprint>,
-    /// Whether the round has so far found chunks that the site frees, by deleting snapshots, if a disk is full.
-    pub has_evictable_chunks: bool,
+    /// Like `referenced`, and the node measures these chunks if nothing else refers to them. Each has its length.
+    pub snapshots: BTreeMap<SnapshotSpan, Vec<(Fingerprint, u32)>>,
 }
 
-impl SweepBatch {
-    pub fn is_referenced(&self, chunk: &ChunkId) -> bool {
-        self.referenced.binary_search(&chunk.get_fingerprint()).is_ok()
-    }
-
-    pub fn is_leased(&self, chunk: &ChunkId) -> bool {
-        self.leased.binary_search(&chunk.get_fingerprint()).is_ok()
-    }
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct SweepOrder {
+    pub epoch: u64,
+    /// The node has all marks of the chunks for which it is a candidate among these.
+    pub chunk_nodes: ChunkNodes,
+    /// Whether the round has found chunks that the site frees, by deleting snapshots, if a disk is full.
+    pub has_evictable_chunks: bool,
+    /// Whether some of its references end by themselves.
+    pub has_temporary_references: bool,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -212,6 +238,7 @@ pub enum Reply {
     },
     /// The request's placement epoch is earlier than that of this map.
     NewerMap(Box<SiteMap>),
+    SnapshotUsage(SnapshotUsage),
 }
 
 /// A chunk and, if it is a page (`height` > 0), everything that it refers to.

@@ -2,10 +2,10 @@
 
 use std::collections::BTreeMap;
 
-use crate::chunk::{ChunkId, Fingerprint};
+use serde::{Deserialize, Serialize};
 
 /// The snapshots that refer to a chunk.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct SnapshotSpan {
     /// The timestamps of the newest and the oldest of them.
     pub newest: u64,
@@ -29,10 +29,18 @@ impl SnapshotSpan {
 }
 
 /// The bytes of one replica of the chunks that only snapshots refer to.
-#[derive(Clone, Debug, Default)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct SnapshotUsage(BTreeMap<SnapshotSpan, u64>);
 
 impl SnapshotUsage {
+    pub(crate) fn add_bytes(&mut self, span: SnapshotSpan, byte_count: u64) {
+        *self.0.entry(span).or_default() += byte_count;
+    }
+
+    pub(crate) fn add_usage(&mut self, other: Self) {
+        other.0.into_iter().for_each(|(span, byte_count)| self.add_bytes(span, byte_count));
+    }
+
     /// The bytes that no recovery window refers to.
     pub fn get_snapshot_bytes(&self) -> u64 {
         self.0.values().sum::<u64>() - self.get_recovery_bytes()
@@ -61,36 +69,6 @@ impl SnapshotUsage {
             remaining_bytes = remaining_bytes.saturating_sub(byte_count);
             (remaining_bytes == 0).then_some(span.newest)
         })
-    }
-}
-
-/// The chunks of snapshots in one range of fingerprints, each with its length.
-#[derive(Default)]
-pub(crate) struct SnapshotMarks(BTreeMap<Fingerprint, (u32, SnapshotSpan)>);
-
-impl SnapshotMarks {
-    /// If the marks then exceed `capacity`, it removes the greatest fingerprint, and returns it.
-    pub fn insert(&mut self, chunk: ChunkId, span: SnapshotSpan, capacity: usize) -> Option<Fingerprint> {
-        let (_, combined) = self.0.entry(chunk.get_fingerprint()).or_insert((chunk.length, span));
-        *combined = combined.combine(span);
-        (self.0.len() > capacity).then(|| self.0.pop_last()).flatten().map(|(fingerprint, _)| fingerprint)
-    }
-
-    /// Returns the chunks that pass `is_unmarked`, and adds those of them that pass `is_counted` to `usage`.
-    pub fn measure_chunks(
-        self,
-        is_unmarked: impl Fn(&Fingerprint) -> bool,
-        is_counted: impl Fn(&Fingerprint) -> bool,
-        usage: &mut SnapshotUsage,
-    ) -> Vec<Fingerprint> {
-        let chunks = self.0.into_iter().filter(|(fingerprint, _)| is_unmarked(fingerprint));
-        let measure_chunk = |(fingerprint, (length, span)): (Fingerprint, (u32, SnapshotSpan))| {
-            if is_counted(&fingerprint) {
-                *usage.0.entry(span).or_default() += u64::from(length);
-            }
-            fingerprint
-        };
-        chunks.map(measure_chunk).collect()
     }
 }
 

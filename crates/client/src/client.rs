@@ -57,12 +57,22 @@ pub(crate) struct Shared {
 impl Client {
     /// Sends nothing: connections are opened by the first call that needs them.
     pub fn new(router: Rc<ShardRouter>, site: SiteId, credentials: Credentials) -> Self {
+        Self::new_with_chunk_options(router, site, credentials, ChunkOptions::default())
+    }
+
+    /// Like [`Self::new`]. It panics if [`ChunkClient::new`] does.
+    pub fn new_with_chunk_options(
+        router: Rc<ShardRouter>,
+        site: SiteId,
+        credentials: Credentials,
+        options: ChunkOptions,
+    ) -> Self {
         let (runtime, network, layout) = (router.runtime.clone(), router.network.clone(), router.layout.clone());
         let connection = Connection::new(router, site);
         let shared = Shared {
             open_files: Rc::new(OpenFiles::new(connection.file_clock.clone(), runtime.get_wall_time())),
             connection,
-            chunks: ChunkClient::new(runtime, network, layout, site, ChunkOptions::default()),
+            chunks: ChunkClient::new(runtime, network, layout, site, options),
             version_changes: VersionChanges::default(),
             cancellation: RefCell::default(),
             handle_leases: RefCell::default(),

@@ -1,39 +1,40 @@
-//! Runs the rounds of the site's chunk [`Collector`], on the leader of the topology shard.
+//! Runs the rounds of the site's chunk [`Collector`], on the leader of the topology shard. The leader of each shard marks for its own rows.
 //!
 //! The references are the manifests in the site's rows, and those of [`UnmergedOperations`]. The store's attachment epochs
 //! make commits refuse chunks that a round may have freed.
 
 mod audit;
 mod eviction;
+mod marking;
 mod peer_leases;
 mod pinned;
 mod scan;
+mod shard_tasks;
 
 use std::rc::Rc;
 use std::time::Duration;
 
 use futures_util::future::join_all;
 use pandofs_chunks::{
-    ChunkClient, ChunkError, Collector, LEASE_DELAY, Manifest, NodePoll, PeerLeases, ReferenceBatch, References,
-    SnapshotSpan, SnapshotUsage, Subtree,
+    ChunkClient, ChunkError, Collector, LEASE_DELAY, Manifest, MarkPlan, MarkReport, NodePoll, PeerLeases,
+    ReferenceBatch, References, SnapshotUsage, Subtree,
 };
-use pandofs_runtime::probe;
+use pandofs_runtime::{count, probe};
 use pandofs_store::{ShardEpoch, SiteSnapshot, SnapshotError, Store, StoreError, UnmergedOperations};
 use pandofs_transport::ShardId;
 
 use self::audit::ContentAudit;
 use self::eviction::EvictedVersions;
+use self::marking::{MarkTask, Source};
 use self::peer_leases::update_peer_leases;
-use self::pinned::PinnedReferences;
-use self::scan::{RowScan, run_with_snapshots};
+use self::pinned::Pins;
+use self::scan::run_with_snapshots;
+use self::shard_tasks::{Task, TaskResult, Worker, run_on_shards};
 use crate::application::NodeState;
-use crate::rows::{RowKey, list_manifest_ranges, list_row_manifests};
 
-/// A round is followed by a pause of this many times its scan.
+/// A round is followed by a pause of this many times its scan, unless the site needs space.
 const PAUSE_FACTOR: u32 = 10;
 const LEADER_POLL_INTERVAL: Duration = Duration::from_millis(100);
-/// The marks take at most 64 MiB.
-const MARK_CAPACITY: usize = 1 << 22;
 
 #[derive(Debug, thiserror::Error)]
 enum RoundError {
@@ -43,6 +44,8 @@ enum RoundError {
     Snapshot(#[from] SnapshotError),
     #[error(transparent)]
     Chunk(#[from] ChunkError),
+    #[error("the scan of {shard} has failed: {cause}")]
+    Shard { shard: ShardId, cause: String },
 }
 
 pub(crate) struct ContentCollector {
@@ -58,9 +61,10 @@ pub(crate) struct ContentCollector {
 impl ContentCollector {
     pub fn start(store: Rc<Store>, state: Rc<NodeState>, chunks: &Rc<ChunkClient>, interval: Duration) {
         let runtime = store.router.runtime.clone();
-        runtime.spawn(ContentAudit::new(store.clone(), chunks.clone(), interval).run_audits());
+        Worker::serve_tasks(store.clone(), chunks.clone());
+        runtime.spawn(ContentAudit::new(store.clone(), chunks, interval).run_audits());
         let mut this = Self {
-            collector: Collector::new(chunks, MARK_CAPACITY),
+            collector: Collector::new(chunks),
             chunks: chunks.clone(),
             collected_state: None,
             scan_time: Duration::ZERO,
@@ -74,7 +78,7 @@ impl ContentCollector {
                 this.state.snapshot_space.clear_usage(&this.store);
                 let leadership_start = wait_for_leadership(&this.store).await;
                 loop {
-                    runtime.sleep(interval.max(std::mem::take(&mut this.scan_time) * PAUSE_FACTOR)).await;
+                    this.pause_rounds(interval).await;
                     if !is_leading_since(&this.store, leadership_start) {
                         break;
                     } else if let Err(error) = this.run_round().await {
@@ -83,6 +87,15 @@ impl ContentCollector {
                 }
             }
         });
+    }
+
+    async fn pause_rounds(&mut self, interval: Duration) {
+        let runtime = &self.store.router.runtime;
+        let end = runtime.get_monotonic_time() + std::mem::take(&mut self.scan_time) * PAUSE_FACTOR;
+        runtime.sleep(interval).await;
+        while runtime.get_monotonic_time() < end && !self.collector.poll_nodes(&[]).await.needs_space() {
+            runtime.sleep(interval.min(end.saturating_sub(runtime.get_monotonic_time()))).await;
+        }
     }
 
     async fn run_round(&mut self) -> Result<(), RoundError> {
@@ -117,6 +130,8 @@ impl ContentCollector {
         let result = self.collect_chunks(&poll, epoch, &mut snapshots).await;
         join_all(snapshots.into_iter().map(SiteSnapshot::close)).await;
         self.collected_state = (!result?).then_some((poll, shards));
+        count!("collection.rounds");
+        count!("collection.round_us", time: self.store.router.runtime.get_monotonic_time() - start);
         probe!("namespace.chunks_collected");
         Ok(())
     }
@@ -143,30 +158,30 @@ impl ContentCollector {
                     true => Some(EvictedVersions::load(store, chunks, snapshot).await?),
                     false => None,
                 };
-                sources.push(Source { snapshot, unmerged, evicted });
+                let pins = match sources.is_empty() {
+                    true => Some(Pins::load(store, snapshot, needs_space && poll.has_full_disk()).await?),
+                    false => None,
+                };
+                sources.push(Source { snapshot: snapshot.get_handle(), unmerged, evicted, pins });
             }
             let awaited = match needs_space {
                 true => list_awaited_manifests(store, &snapshots[0]).await?,
                 false => Vec::new(),
             };
-            let (scans, has_log_references) = (Vec::new(), !awaited.is_empty());
             let mut references = SiteReferences {
                 store,
-                sources: &sources,
-                scans,
+                collector,
+                sources,
                 omits_own_log: needs_space,
                 awaited,
-                has_log_references,
                 scan_time,
+                snapshot_usage: None,
             };
-            let mut pinned =
-                PinnedReferences::load(store, &snapshots[0], needs_space && poll.has_full_disk(), &mut references)
-                    .await?;
-            let has_deferred = collector.mark_and_sweep(poll, epoch, &mut pinned).await? || pinned.has_recent_versions;
-            if let Some(usage) = pinned.snapshot_usage {
+            let has_deferred = collector.mark_and_sweep(poll, epoch, &mut references).await?;
+            if let Some(usage) = references.snapshot_usage {
                 state.snapshot_space.record_usage(store, usage, snapshots[0].get_timestamp());
             }
-            Ok(has_deferred || references.has_log_references || poll.needs_space() != needs_space)
+            Ok(has_deferred || poll.needs_space() != needs_space)
         };
         run_with_snapshots(store, snapshots, round).await?
     }
@@ -191,69 +206,37 @@ async fn list_awaited_manifests(store: &Store, snapshot: &SiteSnapshot) -> Resul
     Ok(descriptors.into_iter().map(Manifest::decode).collect::<Result<_, _>>()?)
 }
 
-struct Source<'a> {
-    snapshot: &'a SiteSnapshot,
-    unmerged: UnmergedOperations,
-    /// Set if a disk is full.
-    evicted: Option<EvictedVersions>,
-}
-
 struct SiteReferences<'a> {
     store: &'a Store,
-    sources: &'a [Source<'a>],
-    /// What remains to be scanned.
-    scans: Vec<(&'a Source<'a>, RowScan<'a>)>,
+    collector: &'a Collector,
+    sources: Vec<Source>,
     omits_own_log: bool,
     /// What counts of the own log, if `sources` omit it.
     awaited: Vec<Manifest>,
-    /// A log is trimmed without a transaction.
-    has_log_references: bool,
+    /// The longest that a shard has taken.
     scan_time: &'a mut Duration,
+    snapshot_usage: Option<SnapshotUsage>,
 }
 
 impl References for SiteReferences<'_> {
     type Error = RoundError;
 
-    fn restart_scan(&mut self) {
-        self.scans.clear();
-        for source in self.sources {
-            let ranges = [&list_manifest_ranges()[..], source.unmerged.get_ranges()].concat();
-            self.scans.push((source, RowScan::new(self.store, source.snapshot, &ranges)));
+    async fn mark_manifests(&mut self, plan: &MarkPlan) -> Result<(Vec<MarkReport>, bool), RoundError> {
+        let mut marker = self.collector.create_marker(plan.clone());
+        marker.mark_references(ReferenceBatch { manifests: self.awaited.clone(), ..Default::default() }).await?;
+        let (mut reports, mut has_temporary_references) = (vec![marker.finish().await], !self.awaited.is_empty());
+        let task = Task::Mark(MarkTask { plan: plan.clone(), sources: self.sources.clone() });
+        for result in run_on_shards(self.store, &task).await? {
+            let TaskResult::Marked(result) = result else { unreachable!("a task has a result of its kind") };
+            has_temporary_references |= result.has_temporary_references;
+            *self.scan_time = (result.scan_time + result.report.delivery_time).max(*self.scan_time);
+            reports.push(result.report);
         }
+        Ok((reports, has_temporary_references))
     }
 
-    async fn scan_manifests(&mut self) -> Result<Option<ReferenceBatch>, RoundError> {
-        let Some((Source { unmerged, evicted, .. }, scan)) = self.scans.last_mut() else { return Ok(None) };
-        let (start, mut batch) = (self.store.router.runtime.get_monotonic_time(), ReferenceBatch::default());
-        let Some(rows) = scan.read_page().await? else {
-            self.scans.pop();
-            if self.scans.is_empty() {
-                batch.manifests.clone_from(&self.awaited);
-            }
-            return Ok(Some(batch));
-        };
-        for row in &rows {
-            let kept = evicted.as_ref().and_then(|evicted| evicted.list_kept_manifests(row));
-            let mut manifests = kept.unwrap_or_else(|| list_row_manifests(&row.0, &row.1));
-            for version in
-                scan.list_live_versions(row).into_iter().filter(|version| version.is_covered_by(&unmerged.complete))
-            {
-                manifests.retain(|manifest| *manifest != version.manifest);
-                batch.complete_manifests.push(version.manifest);
-            }
-            match RowKey::decode(&row.0) {
-                Some(RowKey::Touched { .. }) => {
-                    batch.snapshot_manifests.entry(SnapshotSpan::RECOVERY).or_default().extend(manifests)
-                }
-                _ => batch.manifests.extend(manifests),
-            }
-            for attachment in unmerged.list_attachments(row) {
-                batch.manifests.push(Manifest::decode(attachment.descriptor)?);
-                self.has_log_references = true;
-            }
-        }
-        *self.scan_time += self.store.router.runtime.get_monotonic_time() - start;
-        Ok(Some(batch))
+    fn record_snapshot_usage(&mut self, usage: SnapshotUsage) {
+        self.snapshot_usage = Some(usage);
     }
 
     async fn update_peer_leases(&mut self, listed: &PeerLeases) -> Result<Vec<Subtree>, RoundError> {

@@ -44,7 +44,7 @@ pub use pandofs_storage::RowState;
 pub use pandofs_types::{LeaseKey, LeasePoll, LeaseWriter, LockId, LockMode, RequestId, SessionId, VersionVector};
 pub use read::Reads;
 pub use read::lease::{Author, GrantPolicy, PendingChange};
-pub use read::snapshot::{SiteSnapshot, SnapshotError, SnapshotId};
+pub use read::snapshot::{SiteSnapshot, SnapshotError, SnapshotHandle, SnapshotId};
 pub use read::view::ReadView;
 pub use replication::import;
 pub use replication::stability::{MAX_GENERATION_COUNT, StableTimestamps};

@@ -77,6 +77,8 @@ pub enum Service {
     SiteCreation,
     /// Raw rows as of an earlier timestamp, and their retention.
     RowHistory,
+    /// A shard's part of the collection or the audit of file data.
+    ContentScan,
 }
 
 impl Service {
@@ -102,7 +104,7 @@ impl Service {
             Self::Retirement | Self::WindowRelease | Self::Import | Self::LossAcceptance | Self::SiteCreation => {
                 role == Role::Administrator
             }
-            Self::AttachmentEpoch | Self::ChunkTransfer => matches!(role, Role::Node(_)),
+            Self::AttachmentEpoch | Self::ChunkTransfer | Self::ContentScan => matches!(role, Role::Node(_)),
             Self::Snapshot
             | Self::Counters
             | Self::NodeStatus

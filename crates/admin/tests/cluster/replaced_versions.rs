@@ -672,8 +672,8 @@ fn an_append_to_a_version_that_has_returned_from_another_site_waits_for_its_data
         austin.write_file(b"f", b"second").await.unwrap();
         // Only a full disk makes a site collect during a partition.
         fixture.set_capacity(AUSTIN, 9 << 20);
-        austin.write_file(b"f", &fixture.generate_bytes(MIB)).await.unwrap_err();
-        assert_eq!(fixture.measure_collected_mib(AUSTIN).await, [0; 3]);
+        austin.write_file(b"f", &fixture.generate_bytes(MIB)).await.unwrap();
+        assert_eq!(fixture.measure_collected_mib(AUSTIN).await, [1; 3]);
         fixture.set_capacity(AUSTIN, 1 << 30);
 
         cluster.simulation.heal_network();
@@ -844,7 +844,9 @@ fn a_full_origin_keeps_the_version_that_sync_waits_for() {
             simulation.sleep(Duration::from_secs(1)).await;
             austin.write_file(b"f", b"").await.unwrap();
             fixture.set_capacity(AUSTIN, 33 << 20);
-            austin.write_file(b"other", &fixture.generate_bytes(MIB)).await.unwrap_err();
+            // The write waits for the space of that version.
+            austin.write_file(b"other", &fixture.generate_bytes(MIB)).await.unwrap();
+            assert!(get_received_bytes(&fixture).await >= content.len() as u64);
         };
         join(fixture.sync_austin(), truncate_file).await;
         assert!(get_received_bytes(&fixture).await >= content.len() as u64);

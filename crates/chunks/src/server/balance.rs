@@ -13,7 +13,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 use std::time::Duration;
 
-use futures_util::{StreamExt, TryStreamExt, stream};
+use futures_util::future::join_all;
 use pandofs_transport::{MapChange, NodeId, NodeState, REPLICA_COUNT, ShardRouter, SiteMap};
 
 use super::background_pacer::BackgroundPacer;
@@ -21,7 +21,6 @@ use super::index::{Cursor, RecordRow};
 use super::repair::{REPAIR_BYTES_PER_SECOND, REPAIR_CONCURRENCY, Repair};
 use super::segment::get_io_cost;
 use super::store::Store;
-use crate::ChunkError;
 use crate::chunk::{ChunkId, Fingerprint};
 use crate::placement::{list_members, place_chunk};
 use crate::protocol::MAX_BATCH_LENGTH;
@@ -166,14 +165,28 @@ impl Balancer {
                 batches.entry((node, !nodes.contains(&self.node))).or_default().push(*chunk);
             }
         }
-        let mut confirmations = BTreeMap::<_, usize>::new();
-        for ((node, is_handover), chunks) in batches {
-            if failed_nodes.contains(&node) {
-                continue;
+        batches.retain(|(node, _), _| !failed_nodes.contains(node));
+        let probe_node = async |((node, is_handover), chunks): ((NodeId, bool), Vec<ChunkId>)| {
+            let retain_epoch = is_handover.then(|| self.store.index.get_epoch());
+            (
+                node,
+                self.replicas.probe_and_retain(node, chunks.clone(), retain_epoch, Some(placement_epoch)).await,
+                chunks,
+            )
+        };
+        let (mut confirmations, mut missing) = (BTreeMap::<_, usize>::new(), Vec::new());
+        for (node, flags, chunks) in join_all(batches.into_iter().map(probe_node)).await {
+            failed_nodes.extend(flags.is_none().then_some(node));
+            for (chunk, is_present) in chunks.into_iter().zip(flags.unwrap_or_default()) {
+                if is_present { *confirmations.entry(chunk).or_default() += 1 } else { missing.push((chunk, node)) }
             }
-            match self.send_missing_chunks(node, chunks, is_handover, placement_epoch).await {
-                Ok(held) => held.into_iter().for_each(|chunk| *confirmations.entry(chunk).or_default() += 1),
-                Err(_) => drop(failed_nodes.insert(node)),
+        }
+        // In the order of their hashes, the chunks of one step go to many nodes.
+        missing.sort_unstable();
+        for group in missing.chunks(REPAIR_CONCURRENCY) {
+            let step = self.send_chunks(group, placement_epoch, failed_nodes);
+            for chunk in self.store.run_paced_step(&self.pacer, step).await {
+                *confirmations.entry(chunk).or_default() += 1;
             }
         }
         // Under a later epoch, another node can have counted this node's replica and freed its own.
@@ -189,33 +202,20 @@ impl Balancer {
         }
     }
 
-    /// Returns those of `chunks` that `node` holds afterwards.
-    async fn send_missing_chunks(
+    /// Sends each chunk to its node, unless that has failed. Returns the chunks that have arrived, and their cost.
+    async fn send_chunks(
         &self,
-        node: NodeId,
-        chunks: Vec<ChunkId>,
-        is_handover: bool,
+        group: &[(ChunkId, NodeId)],
         placement_epoch: u64,
-    ) -> Result<Vec<ChunkId>, ChunkError> {
-        let retain_epoch = is_handover.then(|| self.store.index.get_epoch());
-        let flags = self.replicas.probe_and_retain(node, chunks.clone(), retain_epoch, Some(placement_epoch)).await;
-        let (present, missing): (Vec<_>, Vec<_>) =
-            chunks.into_iter().zip(flags.ok_or(ChunkError::NoQuorum)?).partition(|(_, is_present)| *is_present);
-        let mut held: Vec<_> = present.into_iter().map(|(chunk, _)| chunk).collect();
-        for group in missing.chunks(REPAIR_CONCURRENCY) {
-            let send_chunk = |&(chunk, _): &(ChunkId, bool)| async move {
-                Ok::<_, ChunkError>(Vec::from_iter(
-                    self.repair.send_replica(chunk, node, placement_epoch).await?.then_some(chunk),
-                ))
-            };
-            let send_group = async {
-                let result = stream::iter(group).map(send_chunk).buffered(REPAIR_CONCURRENCY).try_concat().await;
-                // A refusal is fast, and would pass for the speed of an idle node.
-                let sent_bytes = result.iter().flatten().map(get_io_cost).sum();
-                (result, sent_bytes)
-            };
-            held.extend(self.store.run_paced_step(&self.pacer, send_group).await?);
-        }
-        Ok(held)
+        failed_nodes: &mut BTreeSet<NodeId>,
+    ) -> (Vec<ChunkId>, u64) {
+        let send_chunk =
+            async |&(chunk, node)| (chunk, node, self.repair.send_replica(chunk, node, placement_epoch).await);
+        let results = join_all(group.iter().filter(|(_, node)| !failed_nodes.contains(node)).map(send_chunk)).await;
+        failed_nodes.extend(results.iter().filter(|(.., result)| result.is_err()).map(|(_, node, _)| node));
+        let sent =
+            Vec::from_iter(results.into_iter().filter_map(|(chunk, _, result)| (result == Ok(true)).then_some(chunk)));
+        let byte_count = sent.iter().map(get_io_cost).sum();
+        (sent, byte_count)
     }
 }

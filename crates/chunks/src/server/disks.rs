@@ -81,6 +81,10 @@ impl Disks {
                 }
             }
         }
+        // An absent disk can have later segments. A process creates less than one in each millisecond.
+        if this.get_count() > 1 || this.last_segment.get() > 0 {
+            this.last_segment.update(|last| last.max(this.runtime.get_wall_time() / 1_000_000));
+        }
         Ok(this)
     }
 
@@ -171,10 +175,8 @@ impl Disks {
         Ok(usage.available_bytes.saturating_sub(compute_reserve(usage)))
     }
 
-    /// The number tells the disk, so that no other disk uses those of the newest segments of one that is absent.
     fn allocate_segment(&self, disk_index: usize) -> u64 {
-        let is_own = |segment: &u64| segment % self.get_count() as u64 == disk_index as u64;
-        let segment = (self.last_segment.get() + 1..).find(is_own).expect("segment numbers are not exhausted");
+        let segment = self.last_segment.get() + 1;
         self.last_segment.set(segment);
         self.disk_indexes.borrow_mut().insert(segment, disk_index);
         segment

@@ -15,6 +15,7 @@
 //! | 10 | the site map of the last balancing pass |
 //! | 11, segment | the offset up to which this segment, which can still grow, is indexed |
 //! | 12, segment | the offsets of the records for which the other replicas have not been probed |
+//! | 13 | whether the node has lost records since the site's last audit |
 //!
 //! A checkpoint is atomic, and the rows of a record are written together with rows 1, 5 and 11. So recovery restores them by
 //! indexing what follows rows 1 and 11, and the segments without a row 5. Rows 3 are a cache, which a crash may shorten.
@@ -54,6 +55,7 @@ const CONFIRMED_KEY: [u8; 1] = [9];
 const MAP_KEY: [u8; 1] = [10];
 const OPEN_PREFIX: u8 = 11;
 const UNPROBED_PREFIX: u8 = 12;
+const LOSS_KEY: [u8; 1] = [13];
 /// Bounds the rows in memory, and the segment bytes that recovery reads.
 const CHECKPOINT_INTERVAL: Duration = Duration::from_secs(5);
 
@@ -144,6 +146,8 @@ pub struct Index {
     table: Table,
     /// A copy of its row.
     epoch: Cell<u64>,
+    /// The epoch that a checkpoint of [`Self::store_epoch`] has made durable.
+    stored_epoch: Mutex<Option<u64>>,
     changed: Notify,
     /// Checkpoints must not overlap. One that its caller has stopped waiting for remains here.
     checkpoint: Mutex<Option<LocalBoxFuture<'static, io::Result<()>>>>,
@@ -167,7 +171,14 @@ impl Index {
             }
         }
         let epoch = Cell::new(table.get(&EPOCH_KEY).and_then(|value| decode(&value).ok()).unwrap_or(0));
-        let index = Self { database, table, epoch, changed: Notify::new(), checkpoint: Mutex::default() };
+        let index = Self {
+            database,
+            table,
+            epoch,
+            stored_epoch: Mutex::default(),
+            changed: Notify::new(),
+            checkpoint: Mutex::default(),
+        };
         if version.as_deref() == Some(&[1]) {
             index.convert_confirmed_position();
         }
@@ -197,6 +208,30 @@ impl Index {
             self.epoch.set(epoch);
             self.put_row(&EPOCH_KEY, &epoch);
         }
+    }
+
+    /// Makes the epoch durable. All markers of a round share one checkpoint.
+    pub async fn store_epoch(&self) -> io::Result<()> {
+        let mut stored_epoch = self.stored_epoch.lock().await;
+        let epoch = self.get_epoch();
+        if *stored_epoch != Some(epoch) {
+            self.write_checkpoint().await?;
+            *stored_epoch = Some(epoch);
+        }
+        Ok(())
+    }
+
+    /// Whether no record has ever been indexed.
+    pub fn is_new(&self) -> bool {
+        self.get_end() == Position::default()
+    }
+
+    pub fn has_unaudited_loss(&self) -> bool {
+        self.get_row(&LOSS_KEY).unwrap_or(false)
+    }
+
+    pub fn set_unaudited_loss(&self, has_loss: bool) {
+        self.put_row(&LOSS_KEY, &has_loss);
     }
 
     pub fn find_map(&self) -> Option<SiteMap> {
@@ -329,6 +364,10 @@ impl Index {
     /// The segments, in ascending order.
     pub fn list_segments(&self) -> Vec<(u64, SegmentUsage)> {
         self.list_segment_rows(SEGMENT_PREFIX)
+    }
+
+    pub fn has_segments(&self) -> bool {
+        !self.table.scan(&KeyRange::with_prefix([SEGMENT_PREFIX]), ScanLimit::with_row_count(1)).is_empty()
     }
 
     fn list_segment_rows<T: DeserializeOwned>(&self, prefix: u8) -> Vec<(u64, T)> {

@@ -10,6 +10,8 @@ mod epoch_check;
 mod expected_space;
 mod forwarding;
 mod index;
+mod leases;
+mod mark_table;
 mod pacer;
 mod record;
 mod repair;
@@ -34,17 +36,19 @@ use pandofs_runtime::disk::Disk;
 use pandofs_runtime::{SharedRuntime, probe};
 use pandofs_storage::Database;
 use pandofs_transport::{CallError, Layout, NodeId, RequestLimit, Role, Service, SharedNetwork};
+use tokio::sync::Mutex;
 
 use self::absent_sites::{AbsentSiteSource, AbsentSites};
 use self::announcement::Announcer;
 use self::balance::Balancer;
 use self::epoch_check::EpochCheck;
 pub use self::epoch_check::EpochSource;
+use self::leases::{Leases, omit_stored_chunks};
 use self::record::Record;
 use self::repair::Repair;
 use self::shipping::Shipping;
 use self::store::Store;
-use self::sweep::{Leases, omit_stored_chunks};
+use self::sweep::Sweeper;
 use self::wan::Wan;
 use crate::chunk::ChunkId;
 use crate::manifest::MAX_HEIGHT;
@@ -70,6 +74,10 @@ pub struct ChunkServer {
     balancer: Rc<Balancer>,
     announcer: Rc<Announcer>,
     leases: Leases,
+    sweeper: Sweeper,
+    /// Large writes are verified in parallel, but queued in the order of their arrival. Disks that are nearly full would
+    /// otherwise each accept other chunks, and none of those would get a quorum.
+    verification_order: Mutex<()>,
     local_request_limit: RequestLimit,
     /// For the requests that wait for those of other nodes.
     nested_request_limit: RequestLimit,
@@ -106,6 +114,8 @@ impl ChunkServer {
             (Shipping::new(store.clone(), replicas.clone(), wan.clone()), runtime.generate_random());
         let server = Rc::new(Self {
             leases: Leases::new(runtime.get_monotonic_time()),
+            verification_order: Mutex::default(),
+            sweeper: Sweeper::new(store.clone(), node.index),
             runtime,
             layout,
             store,
@@ -195,7 +205,10 @@ impl ChunkServer {
             Request::ConfirmAudit { .. } => true,
             Request::ListSiteLeases { site } => site.to_index() < self.layout.sites.len(),
             Request::RenewLease { subtrees, .. } => are_valid_subtrees(subtrees, MAX_HEIGHT),
-            Request::Sweep { batch, .. } => batch.referenced.is_sorted() && batch.leased.is_sorted(),
+            Request::StartMarking { .. }
+            | Request::Mark { .. }
+            | Request::MeasureSnapshots { .. }
+            | Request::Sweep { .. } => request.get_incarnation() == Some(self.incarnation),
             Request::Put { chunks, stored_lengths, .. } => {
                 is_valid_batch(chunks) && chunks.len() == stored_lengths.len()
             }
@@ -236,12 +249,12 @@ impl ChunkServer {
             Some(false) => return Err(CallError::Rejected),
             None => return Ok(encode_message(&Reply::Failed(ChunkError::NoQuorum), &[])),
         }
-        let reply = self.execute_request(request, body).await;
+        let reply = self.execute_request(role, request, body).await;
         // The pass for an epoch that this node has learnt meanwhile can have missed the chunks.
         create_refusal().unwrap_or(reply)
     }
 
-    async fn execute_request(&self, request: Request, body: Bytes) -> Result<Bytes, CallError> {
+    async fn execute_request(&self, role: Role, request: Request, body: Bytes) -> Result<Bytes, CallError> {
         let to_reply = |result: Result<(), ChunkError>| result.map_or_else(Reply::Failed, |()| Reply::Done);
         let reply = match request {
             Request::Ping => Reply::Done,
@@ -255,10 +268,7 @@ impl ChunkServer {
             }
             Request::Put { chunks, stored_lengths, .. } => {
                 let records = self.verify_records(chunks, stored_lengths, body).await.ok_or(CallError::Rejected)?;
-                let is_deferred = |result: &Result<(), ChunkError>| {
-                    *result == Err(ChunkError::NoSpace)
-                        && self.store.expected_space.borrow_mut().should_defer_write(self.runtime.get_monotonic_time())
-                };
+                let is_deferred = |result: &_| *result == Err(ChunkError::NoSpace) && self.should_defer_write(role);
                 let result = self.store.write_chunks(records).await;
                 result.filter(|result| !is_deferred(result)).map_or(Reply::Pending, to_reply)
             }
@@ -314,14 +324,30 @@ impl ChunkServer {
                     Box::pin(self.replicas.list_leases(site, list_members(&self.replicas.membership, site))).await;
                 leases.map_or(Reply::Failed(ChunkError::Unavailable), |leases| Reply::Leases(Vec::from_iter(leases)))
             }
-            Request::Sweep { incarnation, .. } if incarnation != self.incarnation => return Err(CallError::Rejected),
-            Request::Sweep { batch, .. } => Reply::Swept { has_deferred: self.store.sweep_chunks(&batch).await },
+            Request::StartMarking { epoch, .. } => {
+                to_reply(self.sweeper.start_round(epoch).await.ok_or(ChunkError::Unavailable))
+            }
+            Request::Mark { epoch, batch, .. } => {
+                to_reply(Box::pin(self.sweeper.add_marks(epoch, batch)).await.ok_or(ChunkError::Unavailable))
+            }
+            Request::MeasureSnapshots { epoch, .. } => self
+                .sweeper
+                .measure_snapshots(epoch)
+                .await
+                .map_or(Reply::Failed(ChunkError::Unavailable), Reply::SnapshotUsage),
+            Request::Sweep { order, .. } => match Box::pin(self.sweeper.sweep_chunks(order)).await {
+                Some(has_deferred) => Reply::Swept { has_deferred },
+                None => Reply::Failed(ChunkError::Unavailable),
+            },
             Request::ConfirmAudit { incarnation } => {
-                self.store.has_lost_data.update(|has_lost_data| has_lost_data && incarnation != self.incarnation);
+                if incarnation == self.incarnation {
+                    self.store.has_lost_data.set(false);
+                    self.store.index.set_unaudited_loss(false);
+                }
                 Reply::Done
             }
             Request::StoreEpoch { .. } => {
-                to_reply(Box::pin(self.store.index.write_checkpoint()).await.map_err(|_| ChunkError::NoQuorum))
+                to_reply(Box::pin(self.store.index.store_epoch()).await.map_err(|_| ChunkError::NoQuorum))
             }
             Request::Balance { relay_indexes } => {
                 self.announcer.relay_start(&relay_indexes);
@@ -330,6 +356,14 @@ impl ChunkServer {
             }
         };
         Ok(encode_message(&reply, &[]))
+    }
+
+    /// Whether a write that has found no space waits for collection. That frees nothing on a node without segments.
+    fn should_defer_write(&self, role: Role) -> bool {
+        let (index, now) = (&self.store.index, self.runtime.get_monotonic_time());
+        let is_from_client = !matches!(role, Role::Node(_));
+        index.has_segments()
+            && self.store.expected_space.borrow_mut().should_defer_write(is_from_client, index.get_epoch(), now)
     }
 
     /// The records in the `body` of a [`Request::Put`], if it has exactly those chunks.
@@ -345,7 +379,12 @@ impl ChunkServer {
             let records: Option<Vec<_>> = chunks.into_iter().zip(stored_lengths).map(take_record).collect();
             records.filter(|_| body.is_empty())
         };
-        if is_large { self.runtime.run_computation(verify_body).await } else { verify_body() }
+        if !is_large {
+            return verify_body();
+        }
+        let verification = self.runtime.run_computation(verify_body);
+        let _turn = self.verification_order.lock().await;
+        verification.await
     }
 
     async fn read_chunk(&self, chunk: ChunkId, range: Range<usize>) -> Option<Record> {

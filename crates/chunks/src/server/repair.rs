@@ -72,7 +72,8 @@ impl Repair {
         })
     }
 
-    /// Replaces this node's replica of `chunk` in the background, if another node of the site has an intact one.
+    /// Replaces this node's replica of `chunk` in the background, if another node of the site has an intact one. A corrupt
+    /// replica also takes one of another site.
     pub fn request_local_repair(self: &Rc<Self>, chunk: ChunkId) {
         let is_needed = self.is_placed_on(self.node, &chunk) || self.store.index.find_record(&chunk).is_some();
         if !is_needed || self.local_repairs.get_task_count() >= MAX_QUEUED_REPAIR_COUNT {
@@ -84,7 +85,7 @@ impl Repair {
             if is_missing && (repair.copies.find_task(&chunk).is_some() || repair.is_stored(&chunk).await) {
                 return;
             }
-            let result = repair.replace_replica(chunk, false).await;
+            let result = repair.replace_replica(chunk, !is_missing).await;
             drop(permit);
             if result.is_err() {
                 // The failed reads have requested repairs on the other replicas, whose reads must not restart this one.

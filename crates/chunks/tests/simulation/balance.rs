@@ -24,7 +24,7 @@ async fn list_stored_bytes(cluster: &Cluster) -> Vec<u64> {
     byte_counts
 }
 
-fn publish_nodes(cluster: &Cluster, process: &Process, epoch: u64, current: &[u16]) {
+pub fn publish_nodes(cluster: &Cluster, process: &Process, epoch: u64, current: &[u16]) {
     let chunk_nodes = ChunkNodes { epoch, current: current.iter().copied().collect(), previous: Vec::new() };
     let map = SiteMap { version: epoch, chunk_nodes, ..SiteMap::create_initial(&cluster.layout, HOME) };
     let membership = Membership::new(process.get_runtime(), process.get_network(), cluster.layout.clone());
@@ -57,6 +57,22 @@ fn a_wiped_node_regains_all_its_chunks_without_reads() {
             cluster.assert_content(HOME, &manifest, &content).await;
         });
     }
+}
+
+#[test]
+fn an_idle_site_refills_a_node_faster_than_at_the_lower_rate() {
+    Simulation::run(1, async |simulation| {
+        let cluster = Cluster::start(simulation, 1, 3).await;
+        cluster.write_file(256 * MIB, ChunkOptions::default()).await;
+        simulation.sleep(BALANCE_TIME).await;
+        cluster.wipe_and_start_node(get_home_node(0)).await;
+        while cluster.get_stored_bytes(get_home_node(0)) == 0 {
+            simulation.sleep(Duration::from_millis(10)).await;
+        }
+        // Two nodes would send 128 MiB.
+        simulation.sleep(Duration::from_secs(1)).await;
+        assert!(cluster.get_stored_bytes(get_home_node(0)) > 256 * MIB);
+    });
 }
 
 #[test]

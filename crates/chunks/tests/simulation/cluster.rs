@@ -58,6 +58,10 @@ struct CountingNetwork {
     traffic: Rc<Traffic>,
 }
 
+pub fn count_traffic(process: &Process, site: SiteId, traffic: Rc<Traffic>) -> SharedNetwork {
+    Rc::new(CountingNetwork { runtime: process.get_runtime(), network: process.get_network(), site, traffic })
+}
+
 impl Network for CountingNetwork {
     fn get_map_cache(&self) -> &pandofs_transport::MapCache {
         self.network.get_map_cache()
@@ -140,12 +144,7 @@ impl Cluster {
     pub async fn start_with_engine(&self, node: NodeId, engine: Arc<MemoryEngine>) -> io::Result<()> {
         let process = self.simulation.start_node(node);
         let (runtime, traffic) = (process.get_runtime(), self.server_traffic.clone());
-        let network = Rc::new(CountingNetwork {
-            runtime: process.get_runtime(),
-            network: process.get_network(),
-            site: node.site,
-            traffic,
-        });
+        let network = count_traffic(&process, node.site, traffic);
         self.processes.borrow_mut().insert(node, process);
         let (disk, database) = (self.get_disk(node).to_shared(), Database::new(runtime.clone(), engine));
         let mut disks = vec![disk];
@@ -174,8 +173,7 @@ impl Cluster {
 
     pub fn start_client(&self, site: SiteId, options: ChunkOptions) -> Rc<ChunkClient> {
         let (process, traffic) = (self.simulation.start_client(site, false), self.client_traffic.clone());
-        let network =
-            Rc::new(CountingNetwork { runtime: process.get_runtime(), network: process.get_network(), site, traffic });
+        let network = count_traffic(&process, site, traffic);
         ChunkClient::new(process.get_runtime(), network, self.layout.clone(), site, options)
     }
 

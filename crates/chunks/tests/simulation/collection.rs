@@ -2,42 +2,44 @@
 
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
+use std::rc::Rc;
 use std::time::Duration;
 
 use futures_util::future::{join_all, select};
 use pandofs_chunks::{
-    ChunkClient, ChunkError, ChunkOptions, Collector, FileEditor, Manifest, PeerLeases, ReferenceBatch, References,
-    Subtree,
+    ChunkClient, ChunkError, ChunkOptions, Collector, FileEditor, Manifest, MarkPlan, MarkReport, PeerLeases,
+    ReferenceBatch, References, Subtree,
 };
 use pandofs_runtime_sim::{LinkConditions, Simulation};
 use pandofs_transport::{NodeId, SiteId};
 
-use crate::cluster::{Cluster, HOME, MIB, PRIORITY, SITES, create_tiny_options, get_home_node};
+use crate::balance::publish_nodes;
+use crate::cluster::{Cluster, HOME, MIB, PRIORITY, SITES, Traffic, count_traffic, create_tiny_options, get_home_node};
 
 const COMPACTION_TIME: Duration = Duration::from_secs(15);
-/// Small, so that a round needs several scans.
-const MARK_CAPACITY: usize = 100;
 
-struct Snapshot {
+struct Snapshot<'a> {
+    collector: &'a Collector,
     manifests: Vec<Manifest>,
     is_complete: bool,
-    is_scanned: bool,
+    /// Runs before each marker.
+    prepare_marker: &'a dyn Fn(usize),
 }
 
-impl References for Snapshot {
+impl References for Snapshot<'_> {
     type Error = ChunkError;
 
-    fn restart_scan(&mut self) {
-        self.is_scanned = false;
-    }
-
-    async fn scan_manifests(&mut self) -> Result<Option<ReferenceBatch>, ChunkError> {
-        let (complete_manifests, manifests) = self.manifests.iter().cloned().partition(|_| self.is_complete);
-        Ok((!std::mem::replace(&mut self.is_scanned, true)).then_some(ReferenceBatch {
-            manifests,
-            complete_manifests,
-            ..Default::default()
-        }))
+    /// Each manifest has a marker of its own. They run in turn.
+    async fn mark_manifests(&mut self, plan: &MarkPlan) -> Result<(Vec<MarkReport>, bool), ChunkError> {
+        let mut reports = Vec::new();
+        for (index, manifest) in self.manifests.iter().enumerate() {
+            (self.prepare_marker)(index);
+            let (complete_manifests, manifests) = [manifest.clone()].into_iter().partition(|_| self.is_complete);
+            let mut marker = self.collector.create_marker(plan.clone());
+            marker.mark_references(ReferenceBatch { manifests, complete_manifests, ..Default::default() }).await?;
+            reports.push(marker.finish().await);
+        }
+        Ok((reports, false))
     }
 
     async fn update_peer_leases(&mut self, listed: &PeerLeases) -> Result<Vec<Subtree>, ChunkError> {
@@ -54,6 +56,10 @@ struct Files {
     /// Whether the site counts as holding all data of `versions`.
     is_complete: bool,
     versions: RefCell<BTreeMap<u64, (Manifest, Vec<u8>)>>,
+    /// The collector does not reach this node while it marks the first version.
+    interrupted_node: Option<NodeId>,
+    /// The bytes that the last round has sent.
+    sent_bytes: Cell<usize>,
 }
 
 impl Files {
@@ -76,19 +82,36 @@ impl Files {
         cluster: &Cluster,
         after_snapshot: impl Future<Output = ()>,
     ) -> Result<bool, ChunkError> {
-        let process = cluster.simulation.start_node(NodeId { site: HOME, index: 99 });
-        let (runtime, network, layout) = (process.get_runtime(), process.get_network(), cluster.layout.clone());
-        let collector =
-            Collector::new(&ChunkClient::new(runtime, network, layout, HOME, Default::default()), MARK_CAPACITY);
+        let (own_node, traffic) = (NodeId { site: HOME, index: 99 }, Rc::<Traffic>::default());
+        let process = cluster.simulation.start_node(own_node);
+        let (runtime, layout) = (process.get_runtime(), cluster.layout.clone());
+        let network = count_traffic(&process, HOME, traffic.clone());
+        let collector = Collector::new(&ChunkClient::new(runtime, network, layout, HOME, Default::default()));
         let (mut poll, epoch) = (collector.poll_nodes(&self.peer_sites).await, self.epoch.get() + 1);
         cluster.collection_epoch.set(epoch);
         collector.announce_epoch(&mut poll, epoch).await;
         self.epoch.set(epoch);
         let manifests = self.versions.borrow().values().map(|(manifest, _)| manifest.clone()).collect();
         after_snapshot.await;
-        collector
-            .mark_and_sweep(&poll, epoch, &mut Snapshot { manifests, is_complete: self.is_complete, is_scanned: false })
-            .await
+        let prepare_marker = &|index| match self.interrupted_node {
+            Some(node) if index == 0 => cluster.simulation.cut_link(own_node, node),
+            Some(_) => cluster.simulation.heal_network(),
+            None => {}
+        };
+        let mut snapshot = Snapshot { collector: &collector, manifests, is_complete: self.is_complete, prepare_marker };
+        let result = collector.mark_and_sweep(&poll, epoch, &mut snapshot).await;
+        self.sent_bytes.set(traffic.sent_bytes.get());
+        result
+    }
+
+    /// Adds two versions of `length` bytes, and writes a third that nothing refers to.
+    async fn write_versions(&self, cluster: &Cluster, length: usize) {
+        for number in 0..3 {
+            let file =
+                cluster.write_file(length, ChunkOptions { page_entry_count: 256, ..create_tiny_options() }).await;
+            self.versions.borrow_mut().extend((number < 2).then_some((number, file)));
+        }
+        cluster.simulation.sleep(COMPACTION_TIME).await;
     }
 
     async fn run_round(&self, cluster: &Cluster) -> Result<bool, ChunkError> {
@@ -355,9 +378,10 @@ fn an_unreadable_page_stops_the_round() {
 
 #[test]
 fn committed_files_survive_rounds_that_race_with_writers_and_crashes() {
-    for seed in 0..20 {
+    // Of nine nodes, three get no marks for a chunk.
+    for (seed, node_count) in (0..20).flat_map(|seed| [(seed, 4), (seed, 9)]) {
         Simulation::run(seed, async |simulation| {
-            let (cluster, files) = (Cluster::start(simulation, 1, 4).await, Files::default());
+            let (cluster, files) = (Cluster::start(simulation, 1, node_count).await, Files::default());
             let sleep_below =
                 |millis| simulation.sleep(Duration::from_millis(simulation.generate_random_below(millis)));
             // Few distinct blocks, so that most writes are duplicates of garbage.
@@ -393,7 +417,7 @@ fn committed_files_survive_rounds_that_race_with_writers_and_crashes() {
             let crash_nodes = async {
                 loop {
                     sleep_below(20_000).await;
-                    let node = get_home_node(simulation.generate_random_below(4) as u16);
+                    let node = get_home_node(simulation.generate_random_below(node_count.into()) as u16);
                     cluster.get_process(node).kill_with_power_loss(&[cluster.get_disk(node)]);
                     cluster.start_node(node).await.unwrap();
                 }
@@ -411,6 +435,56 @@ fn committed_files_survive_rounds_that_race_with_writers_and_crashes() {
             assert_eq!(sum_disk_bytes(&cluster), 0, "seed {seed}");
         });
     }
+}
+
+async fn list_stored_bytes(cluster: &Cluster) -> Vec<u64> {
+    join_all(cluster.layout.list_nodes(HOME).map(async |node| cluster.get_status(node).await.stored_bytes)).await
+}
+
+#[test]
+fn the_traffic_of_a_round_does_not_grow_with_the_nodes() {
+    Simulation::run(1, async |simulation| {
+        let (cluster, files, chunk_count) = (Cluster::start(simulation, 1, 24).await, Files::default(), 2000);
+        files.write_versions(&cluster, chunk_count / 2 * create_tiny_options().chunk_bytes).await;
+        let stored_bytes: u64 = list_stored_bytes(&cluster).await.iter().sum();
+        assert_eq!(files.run_round(&cluster).await, Ok(false));
+        assert_eq!(list_stored_bytes(&cluster).await.iter().sum::<u64>(), stored_bytes / 3 * 2);
+        // Six nodes get each mark, of up to 10 bytes.
+        assert!(files.sent_bytes.get() < chunk_count * 7 * 10, "sent_bytes={}", files.sent_bytes.get());
+        files.assert_contents(&cluster).await;
+    });
+}
+
+#[test]
+fn a_node_that_has_missed_the_marks_of_one_marker_frees_nothing() {
+    Simulation::run(1, async |simulation| {
+        let cluster = Cluster::start(simulation, 1, 3).await;
+        let files = Files { interrupted_node: Some(get_home_node(0)), ..Files::default() };
+        files.write_versions(&cluster, 1000).await;
+        let stored_bytes = list_stored_bytes(&cluster).await[0];
+        assert_eq!(files.run_round(&cluster).await, Ok(true));
+        assert_eq!(list_stored_bytes(&cluster).await, [3, 2, 2].map(|thirds| stored_bytes / 3 * thirds));
+    });
+}
+
+#[test]
+fn a_round_with_an_outdated_map_frees_no_chunk_whose_marks_went_to_other_nodes() {
+    Simulation::run(1, async |simulation| {
+        let (cluster, files) = (Cluster::start(simulation, 1, 12).await, Files::default());
+        files.write_versions(&cluster, 3000).await;
+        let stored_bytes: u64 = list_stored_bytes(&cluster).await.iter().sum();
+        for node in cluster.layout.list_nodes(HOME) {
+            publish_nodes(&cluster, &cluster.get_process(node), 1, &[0, 1, 2]);
+        }
+        simulation.sleep(COMPACTION_TIME).await;
+        while files.run_round(&cluster).await.unwrap() {}
+        let remaining = list_stored_bytes(&cluster).await;
+        let ninth = stored_bytes / 9;
+        assert!(
+            remaining[..3].iter().all(|bytes| (2 * ninth..3 * ninth).contains(bytes)),
+            "{remaining:?} of {stored_bytes}"
+        );
+    });
 }
 
 #[test]

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use pandofs_chunks::{ChunkError, ChunkOptions, Manifest};
+use pandofs_chunks::{ChunkClient, ChunkError, ChunkOptions, Collector, Manifest};
 use pandofs_runtime::disk::Disk;
 use pandofs_runtime_sim::{SimulatedDisk, Simulation};
 use pandofs_transport::NodeId;
@@ -107,6 +107,32 @@ fn a_node_starts_without_a_disk_and_finds_its_chunks_when_it_returns() {
             assert_node_has_files(&cluster, &files).await;
         });
     }
+}
+
+#[test]
+fn a_disk_with_segments_that_no_checkpoint_has_can_return_and_its_loss_outlasts_a_restart() {
+    Simulation::run(1, async |simulation| {
+        let cluster = Cluster::start(simulation, 1, 3).await;
+        let disk = add_disk(&cluster, NODE).await;
+        let mut files = vec![cluster.write_file(4 * MIB, ChunkOptions::default()).await];
+        simulation.sleep(REPAIR_TIME).await;
+        let process = simulation.start_node(NodeId { index: 99, ..NODE });
+        let (runtime, network, layout) = (process.get_runtime(), process.get_network(), cluster.layout.clone());
+        let collector = Collector::new(&ChunkClient::new(runtime, network, layout, HOME, ChunkOptions::default()));
+        collector.confirm_audit(&collector.poll_nodes(&[]).await).await;
+        files.push(cluster.write_file(24 * MIB, ChunkOptions::default()).await);
+        simulation.sleep(Duration::from_secs(1)).await;
+        cluster.further_disks.take();
+        for _ in 0..2 {
+            cluster.start_node(NODE).await.unwrap();
+            simulation.sleep(REPAIR_TIME).await;
+        }
+        [1, 2].into_iter().for_each(|index| cluster.get_process(get_home_node(index)).kill());
+        assert!(collector.poll_nodes(&[]).await.is_loss_possible());
+        cluster.further_disks.borrow_mut().insert(NODE, vec![disk]);
+        cluster.start_node(NODE).await.unwrap();
+        assert_node_has_files(&cluster, &files).await;
+    });
 }
 
 #[test]

@@ -112,6 +112,21 @@ fn deleting_a_file_frees_space_on_full_disks() {
 }
 
 #[test]
+fn rewrites_that_fill_the_disks_wait_for_collection() {
+    run_test(5, async |fixture| {
+        for node in fixture.cluster.list_nodes() {
+            fixture.cluster.get_storage(node).chunks.disk.set_capacity(32 << 20);
+        }
+        let (client, mut content) = (fixture.create_client(AUSTIN), Vec::new());
+        for _ in 0..100 {
+            content = fixture.generate_bytes(MIB);
+            client.write_file(b"f", &content).await.unwrap();
+        }
+        assert!(fixture.read_converged_files("").await[0].1 == content);
+    });
+}
+
+#[test]
 fn saved_files_survive_rounds_that_race_with_duplicates_crashes_and_partitions() {
     for seed in 0..3 {
         run_test(seed, async |fixture| {

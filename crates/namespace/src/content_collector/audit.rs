@@ -13,10 +13,12 @@ use std::time::Duration;
 
 use futures_util::future::select;
 use pandofs_chunks::{ChunkClient, Collector, NodePoll};
-use pandofs_store::{Damage, SiteSnapshot, SnapshotError, Store, UnmergedOperations, VersionVector};
-use pandofs_transport::SiteId;
+use pandofs_store::{Damage, SiteSnapshot, SnapshotHandle, Store, UnmergedOperations, VersionVector};
+use pandofs_transport::{ShardId, SiteId};
+use serde::{Deserialize, Serialize};
 
 use super::scan::{RowScan, run_with_snapshots};
+use super::shard_tasks::{Task, TaskResult, Worker, run_on_shards};
 use super::{PAUSE_FACTOR, RoundError, is_leading_since, wait_for_leadership};
 use crate::rows::list_manifest_ranges;
 
@@ -40,15 +42,14 @@ struct Coverage {
 
 pub(super) struct ContentAudit {
     store: Rc<Store>,
-    chunks: Rc<ChunkClient>,
     collector: Collector,
     interval: Duration,
     coverage: RefCell<Coverage>,
 }
 
 impl ContentAudit {
-    pub fn new(store: Rc<Store>, chunks: Rc<ChunkClient>, interval: Duration) -> Self {
-        Self { store, collector: Collector::new(&chunks, 0), chunks, interval, coverage: RefCell::default() }
+    pub fn new(store: Rc<Store>, chunks: &ChunkClient, interval: Duration) -> Self {
+        Self { store, collector: Collector::new(chunks), interval, coverage: RefCell::default() }
     }
 
     pub async fn run_audits(self) {
@@ -97,7 +98,7 @@ impl ContentAudit {
         (poll, self.store.attachments.update_audit_state(leadership_start, is_loss_suspected, limits))
     }
 
-    /// Adds the time that it has spent reading rows to `scan_time`.
+    /// Raises `scan_time` to the longest time that a shard has spent reading rows.
     async fn run_audit(&self, poll: &NodePoll, scan_time: &mut Duration) -> Result<(), RoundError> {
         let snapshot = SiteSnapshot::create(&self.store.router, self.store.site).await?;
         let audit = self.restore_files(&snapshot, poll, scan_time);
@@ -118,37 +119,77 @@ impl ContentAudit {
         snapshot: &SiteSnapshot,
         poll: &NodePoll,
         scan_time: &mut Duration,
-    ) -> Result<(Damage, Coverage), SnapshotError> {
-        let Self { store, chunks, .. } = self;
+    ) -> Result<(Damage, Coverage), RoundError> {
+        let store = &self.store;
         let UnmergedOperations { merged, complete, .. } = UnmergedOperations::load(store, snapshot, true).await?;
-        let mut fetch_budget = if self.coverage.borrow().has_damage { FETCH_TIME } else { FIRST_FETCH_TIME };
+        let fetch_budget = if self.coverage.borrow().has_damage { FETCH_TIME } else { FIRST_FETCH_TIME };
         let suspected_through = match poll.is_loss_possible() && !self.is_covered(poll) {
             true => merged,
             false => self.coverage.borrow().suspected_through.clone(),
         };
-        let (mut scan, mut damage, mut limits) =
-            (RowScan::new(store, snapshot, &list_manifest_ranges()), Damage::default(), BTreeMap::new());
-        while let start = store.router.runtime.get_monotonic_time()
+        let task = AuditTask {
+            snapshot: snapshot.get_handle(),
+            complete,
+            suspected_through: suspected_through.clone(),
+            fetch_budget,
+        };
+        let (mut damage, mut limits) = (Damage::default(), BTreeMap::new());
+        for result in run_on_shards(store, &Task::Audit(task)).await? {
+            let TaskResult::Audited(result) = result else { unreachable!("a task has a result of its kind") };
+            add_damage(&mut damage, result.damage.subject_count, result.damage.subject_ids);
+            limits.extend(result.limits);
+            *scan_time = result.scan_time.max(*scan_time);
+        }
+        let (incarnations, has_damage) = (Some(poll.list_incarnations()), damage.subject_count > 0);
+        Ok((damage, Coverage { incarnations, has_damage, suspected_through, limits }))
+    }
+}
+
+#[derive(Serialize, Deserialize)]
+pub(super) struct AuditTask {
+    snapshot: SnapshotHandle,
+    complete: VersionVector,
+    suspected_through: VersionVector,
+    fetch_budget: Duration,
+}
+
+/// One shard's part of the [`Damage`] and of [`Coverage::limits`].
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub(super) struct AuditResult {
+    damage: Damage,
+    limits: BTreeMap<SiteId, u64>,
+    scan_time: Duration,
+}
+
+impl AuditTask {
+    pub async fn audit_shard(self, worker: &Worker, shard: ShardId) -> Result<AuditResult, RoundError> {
+        let Self { snapshot, complete, suspected_through, mut fetch_budget } = self;
+        let (snapshot, mut result) = (worker.open_snapshot(&snapshot)?, AuditResult::default());
+        let mut scan = RowScan::new(&snapshot, shard, &list_manifest_ranges());
+        while let start = worker.get_time()
             && let Some(rows) = scan.read_page().await?
         {
-            *scan_time += store.router.runtime.get_monotonic_time() - start;
+            result.scan_time += worker.get_time() - start;
             let (versions, omitted): (Vec<_>, Vec<_>) = rows
                 .iter()
                 .flat_map(|row| scan.list_live_versions(row))
                 .partition(|version| version.is_covered_by(&complete));
             for version in omitted.iter().filter(|version| version.is_covered_by(&suspected_through)) {
-                limits.insert(version.timestamp.origin, complete.get(version.timestamp.origin));
+                result.limits.insert(version.timestamp.origin, complete.get(version.timestamp.origin));
             }
             let (inodes, manifests): (Vec<_>, Vec<_>) =
                 versions.into_iter().map(|version| (version.inode, version.manifest)).unzip();
-            let indexes = chunks.restore_contents(&manifests, &mut fetch_budget).await;
-            damage.subject_count += indexes.len() as u64;
-            damage.subject_ids.extend(indexes.into_iter().map(|index| inodes[index].0));
-            damage.subject_ids.truncate(MAX_LISTED_FILE_COUNT);
+            let indexes = worker.chunks.restore_contents(&manifests, &mut fetch_budget).await;
+            add_damage(&mut result.damage, indexes.len() as u64, indexes.into_iter().map(|index| inodes[index].0));
         }
-        let (incarnations, has_damage) = (Some(poll.list_incarnations()), damage.subject_count > 0);
-        Ok((damage, Coverage { incarnations, has_damage, suspected_through, limits }))
+        Ok(result)
     }
+}
+
+fn add_damage(damage: &mut Damage, file_count: u64, inodes: impl IntoIterator<Item = u64>) {
+    damage.subject_count += file_count;
+    damage.subject_ids.extend(inodes);
+    damage.subject_ids.truncate(MAX_LISTED_FILE_COUNT);
 }
 
 /// The minimum time between two audits. `scan_time` includes waits for shard leaders, so it must not delay an urgent one.

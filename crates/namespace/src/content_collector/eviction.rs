@@ -7,10 +7,11 @@ use pandofs_crdt::Timestamp;
 use pandofs_data_sync::{RecoveryPoints, select_evictions};
 use pandofs_runtime::probe;
 use pandofs_store::{Row, SiteSnapshot, SnapshotError, Store};
+use serde::{Deserialize, Serialize};
 
 use crate::touches::{RetainedVersion, decode_touches, load_retained_versions};
 
-#[derive(Default)]
+#[derive(Clone, Default, Serialize, Deserialize)]
 pub(super) struct EvictedVersions {
     timestamps: BTreeSet<Timestamp>,
 }

@@ -4,42 +4,28 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
-use pandofs_chunks::{PeerLeases, ReferenceBatch, References, SnapshotSpan, SnapshotUsage, Subtree};
+use pandofs_chunks::{ReferenceBatch, SnapshotSpan};
 use pandofs_protocol::SnapshotKind;
 use pandofs_storage::{HistoryKey, KeyRange, RETENTION_KEY, Retention, WriteKind, get_history_range};
 use pandofs_store::{
     RetentionOwner, Row, SiteSnapshot, SnapshotError, Store, decode_retention_row, get_retention_range,
 };
 use pandofs_transport::ShardId;
+use serde::{Deserialize, Serialize};
 
-use super::scan::RowScan;
 use crate::rows::{HISTORY_TAGS, list_manifest_ranges, list_row_manifests};
 
-/// Adds those manifests to the references `live`.
-pub(super) struct PinnedReferences<'a, R> {
-    store: &'a Store,
-    snapshot: &'a SiteSnapshot,
-    live: &'a mut R,
-    scan: RowScan<'a>,
+#[derive(Clone, Serialize, Deserialize)]
+pub(super) struct Pins {
     /// The timestamps whose versions keep their chunks, other than those of named snapshots.
-    pins: Retention,
+    retention: Retention,
     /// The timestamps of the named snapshots, each with whether it is evictable.
     snapshot_pins: BTreeMap<u64, bool>,
-    pub snapshot_usage: Option<SnapshotUsage>,
-    /// The row key and the timestamp of the previous history row.
-    previous: Option<(Bytes, u64)>,
-    /// Whether a version has ended after the horizon, which advances without a transaction.
-    pub has_recent_versions: bool,
 }
 
-impl<'a, R> PinnedReferences<'a, R> {
+impl Pins {
     /// With `has_full_disk`, recovery points keep no chunks through their pins.
-    pub async fn load(
-        store: &'a Store,
-        snapshot: &'a SiteSnapshot,
-        has_full_disk: bool,
-        live: &'a mut R,
-    ) -> Result<Self, SnapshotError> {
+    pub async fn load(store: &Store, snapshot: &SiteSnapshot, has_full_disk: bool) -> Result<Self, SnapshotError> {
         let (mut range, mut pins, mut snapshot_pins) = (get_retention_range(), Vec::new(), BTreeMap::new());
         let definitions = store.shards.list_snapshots().into_iter().map(|each| each.definition);
         let scheduled_ids =
@@ -58,38 +44,48 @@ impl<'a, R> PinnedReferences<'a, R> {
         }
         let rows = snapshot.scan_page(ShardId::TOPOLOGY, KeyRange::with_prefix(RETENTION_KEY)).await?;
         let horizon = Retention::decode_row(rows.first().map(|(_, value)| &value[..])).get_horizon();
-        let (scan, pins) = (RowScan::new(store, snapshot, &[]), Retention::new(horizon, pins));
-        Ok(Self {
-            store,
-            snapshot,
-            live,
-            scan,
-            pins,
-            snapshot_pins,
-            snapshot_usage: None,
-            previous: None,
-            has_recent_versions: false,
-        })
+        Ok(Self { retention: Retention::new(horizon, pins), snapshot_pins })
+    }
+}
+
+pub(super) fn list_history_ranges() -> impl Iterator<Item = KeyRange> {
+    let ranges = list_manifest_ranges().into_iter().filter(|range| HISTORY_TAGS.contains_key(&range.start));
+    ranges.map(|range| get_history_range(&range))
+}
+
+/// The state of a scan of those ranges on one shard.
+pub(super) struct HistoryReferences<'a> {
+    pins: &'a Pins,
+    /// The row key and the timestamp of the previous history row.
+    previous: Option<(Bytes, u64)>,
+    /// Whether a version has ended after the horizon.
+    pub has_recent_versions: bool,
+}
+
+impl<'a> HistoryReferences<'a> {
+    pub fn new(pins: &'a Pins) -> Self {
+        Self { pins, previous: None, has_recent_versions: false }
     }
 
-    /// Must be called for each row of the scan, in order.
-    fn add_manifests(&mut self, (key, value): &Row, batch: &mut ReferenceBatch) {
-        let Some(write) = HistoryKey::decode(key) else { return };
-        let key = write.to_row_key();
+    /// Must be called for each row of the scan, in order. Returns whether it is a history row.
+    pub fn add_manifests(&mut self, (key, value): &Row, batch: &mut ReferenceBatch) -> bool {
+        let Some(write) = HistoryKey::decode(key) else { return false };
+        let (key, Pins { retention, snapshot_pins }) = (write.to_row_key(), self.pins);
         let next_write = self.previous.replace((key.clone(), write.timestamp)).filter(|(previous, _)| *previous == key);
         // The newest write counts too: the history of a snapshot is as of its opening, and its live rows can be newer.
         let end = next_write.map(|(_, timestamp)| timestamp);
         let lifetime = write.timestamp..end.unwrap_or(u64::MAX).max(write.timestamp);
         if write.kind == WriteKind::Delete {
-            return;
+            return true;
         }
-        if lifetime.end > self.pins.get_horizon() && !lifetime.is_empty() {
+        if lifetime.end > retention.get_horizon() && !lifetime.is_empty() {
             let manifests = list_row_manifests(&key, value);
             self.has_recent_versions |= !manifests.is_empty() && end.is_some();
-            return batch.manifests.extend(manifests);
+            batch.manifests.extend(manifests);
+            return true;
         }
-        let recovery_span = self.pins.overlaps(lifetime.start, lifetime.end).then_some(SnapshotSpan::RECOVERY);
-        let spans = self.snapshot_pins.range(lifetime).map(|(&pin, &is_evictable)| SnapshotSpan {
+        let recovery_span = retention.overlaps(lifetime.start, lifetime.end).then_some(SnapshotSpan::RECOVERY);
+        let spans = snapshot_pins.range(lifetime).map(|(&pin, &is_evictable)| SnapshotSpan {
             newest: pin,
             oldest: pin,
             is_evictable,
@@ -97,31 +93,6 @@ impl<'a, R> PinnedReferences<'a, R> {
         if let Some(span) = spans.chain(recovery_span).reduce(SnapshotSpan::combine) {
             batch.snapshot_manifests.entry(span).or_default().extend(list_row_manifests(&key, value));
         }
-    }
-}
-
-impl<R: References<Error: From<SnapshotError>>> References for PinnedReferences<'_, R> {
-    type Error = R::Error;
-
-    fn restart_scan(&mut self) {
-        let ranges = list_manifest_ranges().into_iter().filter(|range| HISTORY_TAGS.contains_key(&range.start));
-        let ranges = Vec::from_iter(ranges.map(|range| get_history_range(&range)));
-        (self.scan, self.previous) = (RowScan::new(self.store, self.snapshot, &ranges), None);
-        self.live.restart_scan();
-    }
-
-    async fn scan_manifests(&mut self) -> Result<Option<ReferenceBatch>, R::Error> {
-        let Some(rows) = self.scan.read_page().await? else { return self.live.scan_manifests().await };
-        let mut batch = ReferenceBatch::default();
-        rows.iter().for_each(|row| self.add_manifests(row, &mut batch));
-        Ok(Some(batch))
-    }
-
-    fn record_snapshot_usage(&mut self, usage: SnapshotUsage) {
-        self.snapshot_usage = Some(usage);
-    }
-
-    async fn update_peer_leases(&mut self, listed: &PeerLeases) -> Result<Vec<Subtree>, R::Error> {
-        self.live.update_peer_leases(listed).await
+        true
     }
 }

@@ -16,29 +16,25 @@ use crate::rows::{RowKey, decode_stored};
 /// Well below the time after which an unused snapshot expires.
 const SNAPSHOT_RENEWAL_INTERVAL: Duration = Duration::from_secs(30);
 
-/// Reads the same key ranges on every shard.
+/// Reads key ranges of one shard, in their order.
 pub(super) struct RowScan<'a> {
     snapshot: &'a SiteSnapshot,
-    remaining: Vec<(ShardId, KeyRange)>,
+    shard: ShardId,
+    remaining: Vec<KeyRange>,
     /// The files read so far that have a link and `Version` rows, which follow their `File` rows.
     linked_files: HashMap<Inode, Vec<Link>>,
 }
 
 impl<'a> RowScan<'a> {
-    pub fn new(store: &Store, snapshot: &'a SiteSnapshot, ranges: &[KeyRange]) -> Self {
-        let shards = store.router.layout.list_shards();
-        Self {
-            snapshot,
-            linked_files: HashMap::default(),
-            remaining: shards.flat_map(|shard| ranges.iter().rev().map(move |range| (shard, range.clone()))).collect(),
-        }
+    pub fn new(snapshot: &'a SiteSnapshot, shard: ShardId, ranges: &[KeyRange]) -> Self {
+        Self { snapshot, linked_files: HashMap::default(), shard, remaining: ranges.iter().rev().cloned().collect() }
     }
 
     /// `None` at the end.
     pub async fn read_page(&mut self) -> Result<Option<Vec<Row>>, SnapshotError> {
-        let Some((shard, range)) = self.remaining.pop() else { return Ok(None) };
-        let rows = self.snapshot.scan_page(shard, range.clone()).await?;
-        self.remaining.extend(rows.last().map(|(key, _)| (shard, range.start_after(key))));
+        let Some(range) = self.remaining.pop() else { return Ok(None) };
+        let rows = self.snapshot.scan_page(self.shard, range.clone()).await?;
+        self.remaining.extend(rows.last().map(|(key, _)| range.start_after(key)));
         Ok(Some(rows))
     }
 }
@@ -53,8 +49,9 @@ pub(super) async fn run_with_snapshots<T>(
         loop {
             store.router.runtime.sleep(SNAPSHOT_RENEWAL_INTERVAL).await;
             for snapshot in snapshots {
-                let mut scan = RowScan::new(store, snapshot, &[KeyRange::new("", "")]);
-                while scan.read_page().await?.is_some() {}
+                for shard in store.router.layout.list_shards() {
+                    snapshot.scan_page(shard, KeyRange::new("", "")).await?;
+                }
             }
         }
     };

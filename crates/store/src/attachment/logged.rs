@@ -13,6 +13,7 @@ use pandofs_data_sync::{Creations, VersionKey, VersionLedger};
 use pandofs_progress::{RetainedBytes, wait_for_merges};
 use pandofs_storage::KeyRange;
 use pandofs_transport::{ShardId, SiteId};
+use serde::{Deserialize, Serialize};
 
 use super::{Attachments, record_operation};
 use crate::replication::log::{Item, decode_items};
@@ -22,6 +23,7 @@ use crate::{Attachment, Row, SiteSnapshot, SnapshotError, Store, VersionVector};
 const MERGE_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// The operations in the logs of a snapshot whose attachments are needed, although its rows may not refer to them.
+#[derive(Clone, Serialize, Deserialize)]
 pub struct UnmergedOperations {
     site: SiteId,
     /// The positions of the site in the snapshot. Its own entry is the snapshot's timestamp in both.

@@ -290,7 +290,28 @@ pub struct SiteSnapshot {
     page_bytes: Cell<usize>,
 }
 
+/// Lets another process read a [`SiteSnapshot`] for as long as its owner keeps it open.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct SnapshotHandle {
+    ids: Vec<SnapshotId>,
+    timestamp: u64,
+}
+
 impl SiteSnapshot {
+    pub fn get_handle(&self) -> SnapshotHandle {
+        SnapshotHandle { ids: self.ids.clone(), timestamp: self.timestamp }
+    }
+
+    /// `None` unless `handle` has a part for each shard.
+    pub fn from_handle(
+        router: &Rc<ShardRouter>,
+        site: SiteId,
+        SnapshotHandle { ids, timestamp }: SnapshotHandle,
+    ) -> Option<Self> {
+        let is_valid = ids.len() == router.layout.list_shards().count();
+        is_valid.then(|| Self { router: router.clone(), site, ids, timestamp, page_bytes: Cell::new(FIRST_PAGE_BYTES) })
+    }
+
     pub async fn create(router: &Rc<ShardRouter>, site: SiteId) -> Result<Self, SnapshotError> {
         let mut snapshot = Self {
             router: router.clone(),

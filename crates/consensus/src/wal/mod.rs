@@ -6,6 +6,7 @@
 //! allocate blocks. A file is reused or removed only after a batch that excludes its segment is durable.
 
 mod frame;
+mod reads;
 mod recovery;
 #[cfg(test)]
 mod tests;
@@ -14,10 +15,9 @@ use std::cell::Cell;
 use std::collections::{BTreeMap, VecDeque};
 use std::io;
 use std::mem;
-use std::ops::RangeInclusive;
 use std::sync::Arc;
 
-use frame::{ALIGNMENT, Batch, FrameReader, encode_frame};
+use frame::{ALIGNMENT, Batch, encode_frame};
 pub use frame::{HardState, LogChange, Record};
 use pandofs_runtime::count;
 use pandofs_runtime::disk::{Disk, File};
@@ -27,9 +27,6 @@ use crate::message::EntryId;
 
 const FILE_PREFIX: &str = "log-";
 const EXTENSIONS_PER_SEGMENT: u64 = 32;
-/// A read for a follower that lags yields about one full append, unless it has passed [`MAX_SCANNED_BYTES`] of the log before.
-const READ_ENTRY_BYTES: u64 = 1 << 20;
-const MAX_SCANNED_BYTES: u64 = 32 << 20;
 const MAX_RETAINED_BUFFER_BYTES: usize = 8 << 20;
 
 thread_local! {
@@ -109,6 +106,7 @@ pub struct Wal {
     /// All frames that were recovered or written by this process.
     pub written_bytes: u64,
     pub sync_count: u64,
+    pub read_cache: reads::ReadCache,
 }
 
 impl Wal {
@@ -276,38 +274,6 @@ impl Wal {
         count!("log.writes");
         count!("log.bytes", written.byte_count);
         self.is_writing = false;
-    }
-
-    /// A blocking job that reads the records of `shard` in the first of `segments`, and in further ones until it has
-    /// [`READ_ENTRY_BYTES`]. It returns fewer records if a segment is damaged, or is trimmed in the meantime.
-    pub fn prepare_read(&self, segments: RangeInclusive<u64>, shard: ShardId) -> impl FnOnce() -> Vec<Record> + use<> {
-        let (disk, mut scanned_bytes) = (self.disk.clone(), 0);
-        let live_segments = self.segments.iter().filter(|live| segments.contains(&live.number));
-        let is_within_limit = |live: &&Segment| {
-            let has_room = scanned_bytes < MAX_SCANNED_BYTES;
-            scanned_bytes += live.byte_count;
-            has_room
-        };
-        let files =
-            Vec::from_iter(live_segments.take_while(is_within_limit).map(|live| (live.number, live.file_number)));
-        move || {
-            let (mut records, mut entry_bytes) = (Vec::new(), 0);
-            for (segment, file_number) in files {
-                let result = disk.open_file(&format_file_name(file_number)).and_then(|file| {
-                    let batches = FrameReader::read_segment(&*file, segment)?;
-                    let found = batches.flat_map(|batch| batch.records).filter(|record| record.shard == shard);
-                    records.extend(found.inspect(|record| entry_bytes += get_entry_bytes(record)));
-                    Ok(())
-                });
-                if let Err(error) = &result {
-                    tracing::warn!("cannot read log segment {segment}: {error}");
-                }
-                if result.is_err() || entry_bytes >= READ_ENTRY_BYTES {
-                    break;
-                }
-            }
-            records
-        }
     }
 }
 

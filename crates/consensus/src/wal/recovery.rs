@@ -76,6 +76,7 @@ impl Wal {
             buffered_bytes: 0,
             written_bytes: 0,
             sync_count: 0,
+            read_cache: Default::default(),
         };
         let mut next_sequence = None;
         for segment in wal.batch.first_segment..next_segment {

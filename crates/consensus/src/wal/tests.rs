@@ -140,3 +140,22 @@ fn entries_recovered_after_a_failed_sync_survive_a_power_loss() {
         assert_eq!(recover_log(&disk).unwrap().1, expected, "seed {seed}");
     }
 }
+
+#[test]
+fn shards_share_the_read_of_a_segment_until_it_grows_or_reads_end() {
+    let disk = SimulatedDisk::new(1);
+    let (mut wal, _) = recover_log(&disk).unwrap();
+    let count_entries = |wal: &mut Wal, shard| {
+        let records = wal.prepare_read(0..=0, ShardId(shard))();
+        records.iter().filter(|record| matches!(record.change, LogChange::Append { .. })).count()
+    };
+    write_entry(&mut wal, 0);
+    assert_eq!(count_entries(&mut wal, 1), 1);
+    write_entry(&mut wal, 1);
+    assert_eq!(count_entries(&mut wal, 2), 0);
+    // Only a further read of the file notices this.
+    disk.corrupt_byte(&format_file_name(0), FRAME_BYTES + 700).unwrap();
+    assert_eq!(count_entries(&mut wal, 1), 2);
+    (0..20).for_each(|_| wal.read_cache.handle_tick());
+    assert_eq!(count_entries(&mut wal, 1), 1);
+}

@@ -59,3 +59,26 @@ waits for its slowest shard in each step, in its commit and in its poll. The las
 | A slower machine | The hypervisor withheld 30% to 58% of the time of a few nodes at each site. Their followers were idle. |
 | Waiting for their own machine | On the slowest node, steps took 545 ms of each second, but their threads ran for 180. They have the lowest priority, and there are two cores. |
 | One thread | The topology leader needs 11 µs for each directory operation, in series, while five of its cores are idle. |
+
+## The second run
+
+Commit `13f085c9` had an even spread of leaders, a [search that compares moves only below a barrier](private-directories.md), several threads in the topology
+shard's first step, larger cuts, and a rule that moved leaderships off machines with much stolen time. Each had looked good on one machine. These were
+other virtual machines, of which the hypervisor withheld 11% at the median. Neither workload was verified: `fsck` failed as described below, and the catch-up was stopped.
+
+| | Peak load | Backlog of 30 million |
+|---|---|---|
+| **Result** | 24,300 of 30,000 calls a second at the slowest site, and 28,700 or more at the others | **Unfinished after 100 s**, with about half merged and a falling rate |
+| Local call, typical / slowest 1% | 46 / 2,000 ms; at 16,000 a second 15 / 98 ms | |
+| Visibility, slowest 1% | 7.9 s; at 16,000 a second 1.6 s | |
+| Steps of one merge on the data shards: half / 90% / last | 157 / 320 / 485 ms | 107 / 211 / 328 ms |
+| Steps of one merge on the topology shard | 348 ms, of which 243 wait for the locks of local calls | 395 ms; up to 1,700 at the other sites |
+| The median data node: computing / sending / withheld / idle | | 15% / 22% / 11% / 51%, over all sites |
+
+Two changes failed at this size.
+
+- **The search still walked.** It no longer compared moves, but it visited the ancestors and the stored moves of every moved directory, in each merge. After a partition
+  with 2 million moves, that took 690 to 810 ms of each second at the connected sites. All other phases of the topology shard took under 40 ms there. The runs on one
+  machine had a tenth of the moves.
+- **Stolen time does not identify a slow machine.** It rises with a machine's load, so the verdict followed the leaderships. Up to ten nodes of a site counted as slow, one site
+  moved 129 leaderships in seven minutes, and about ten nodes ended with two. Each move aborted the running merge, and ended the snapshot that `fsck` was reading.

@@ -34,7 +34,7 @@ The gains of these five were not separated.
 
 | Change | Reason | Gain by itself |
 |---|---|---|
-| Compaction waits for 16 files while runs are installed, and yields more | It rewrote a row after 5 cuts and again after 25, on all shards at once | Not measured |
+| Compaction waits for 16 files while runs are installed, and yields more | It rewrote a row after 5 cuts and again after 25, on all shards at once | With cuts of 37,000 calls, 15% fewer rows rewritten and 8% fewer bytes written. CPU time did not change measurably. Five pairs of runs on a host at a load of 100 to 340 took 17 to 29 s with it, and 13 to 22 s without |
 | One task reads and computes | A step changed threads about five times, and on two-core machines a thread waited for a processor as long as it ran | Not measured |
 | A run is built and logged during the next step | It delayed the messages of step 0. A shard that has sent itself a message is sure to have a next step, so the protocol is unchanged | Not measured; that work was 15% of step 0 |
 | Many rows become a layer that its first reader copies | Appending the rows of a cut of 50,000 calls blocked an event loop for up to 24 ms | Up to 16 ms of appending at 240,000 calls; CPU time unchanged |
@@ -48,6 +48,8 @@ The gains of these five were not separated.
   previous backlog. With the faster growth, one cut had 1.1 million calls and kept its locks for 5 s. The origins now share the limit, and it falls when the backlog ends.
 - **The priority of the workers** looked like the cause of the slowest shards on 40 machines. The scheduler's statistics show that on those nodes all threads waited about as long,
   whatever their priority. The nodes led two shards, or lost up to half of their time to the hypervisor.
+- **Deferred compaction gains little with medium cuts.** A checkpoint writes a file for each run and for each layer between two runs, so two checkpoints reach 16 files.
+- **Sealing the table for each step** made the event loop check up to 1,024 remembered empty ranges each time. With unions, that was a quarter of the steps' CPU time. Short ranges are now dropped.
 - **Zeroing huge pages** had 6% to 15% of the samples. That is the growth of a new process's heap in this virtual machine, and freed pages are already kept.
 
 ## Tombstones

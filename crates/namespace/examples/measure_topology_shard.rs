@@ -10,7 +10,7 @@
 //! | `project` | They are below one of mode 770 |
 //! | `umask` | All have mode 750 |
 //! | `mixed` | One in a hundred has mode 700, so that moves keep entering and leaving private ones |
-//! | `shared` | All sites move the same ones, and create the same names |
+//! | `shared` | All sites move the same ones, and create the same names, also inside new ones |
 
 #[expect(dead_code, reason = "the tests use the other calls")]
 #[path = "../tests/cluster/session.rs"]
@@ -129,6 +129,12 @@ impl Workload<'_> {
                 session.rename((directory.parent, name), (target, name)).await.expect("the move succeeds");
                 directory.parent = target;
                 self.movable_directories.borrow_mut().push(directory);
+            }
+            50..80 if self.traffic == "shared" => {
+                let (mut parent, _) = self.make_directory(session, self.levels.len()).await;
+                for _ in 0..self.draw_index(3) {
+                    parent = session.make_directory(parent, "inner").await.expect("mkdir succeeds");
+                }
             }
             50..71 if !self.empty_directories.borrow().is_empty() => {
                 let Directory { parent, name, .. } = self.take_directory(&self.empty_directories);

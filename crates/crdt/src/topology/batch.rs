@@ -8,13 +8,14 @@
 //! Records whose conditions rest on each other form a *group*, such as the directories of a tree that the merge creates or
 //! removes. A group is dependent as a whole.
 
-use pandofs_runtime::{HashMap, probe};
+use pandofs_runtime::{HashMap, count, probe};
 
 use super::child_index::PlacementKey;
 use super::{PREFETCH_COUNT, StateChange, Topology, TopologyChanges, UnionChange, create_claim};
 use crate::{ClaimChange, DirectoryRecord, DirectoryState, DiscardedMove, Inode, Location, Placement, Relocation};
 
-/// Each evaluation of the dependent records can reach further ones. After this many, all records are dependent.
+/// Each evaluation of the dependent records can reach further ones. After this many, or once they have taken half as many
+/// records as the batch has, all records are dependent.
 const MAX_PARTIAL_EVALUATIONS: usize = 4;
 
 /// The parent and the key of a placement.
@@ -236,8 +237,11 @@ impl MergeBatch {
         topology: &mut Topology,
         visit_limit: usize,
     ) -> Option<&TopologyChanges> {
+        let mut evaluated_count = 0;
         for evaluation_count in 1.. {
             let indexes = Vec::from_iter((0..self.updates.len()).filter(|&index| self.is_dependent(index)));
+            evaluated_count += indexes.len();
+            count!("merges.topology_evaluated_records", indexes.len());
             let updates = indexes.into_iter().map(|index| &self.updates[index]);
             let records = Vec::from_iter(updates.map(|update| (update.inode, update.record.clone())));
             let has_grown = topology.inspect_records(&records, visit_limit, |topology, changes| {
@@ -254,7 +258,7 @@ impl MergeBatch {
                 break;
             }
             probe!("crdt.dependent_records_evaluated_again");
-            if evaluation_count == MAX_PARTIAL_EVALUATIONS {
+            if evaluation_count == MAX_PARTIAL_EVALUATIONS || 2 * evaluated_count > self.updates.len() {
                 self.transitions.iter_mut().for_each(|transition| transition.is_dependent = true);
             }
         }

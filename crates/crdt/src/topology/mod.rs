@@ -32,8 +32,8 @@ use self::stable::StableResolution;
 pub use self::summary::RecordSummary;
 use self::update::{PackedRecord, Update};
 use crate::{
-    Claim, ClaimChange, DirectoryRecord, DirectoryState, DiscardedMove, FileKind, Inode, LinkId, Location, Placement,
-    Timestamp, Union,
+    Claim, ClaimChange, Creation, DirectoryRecord, DirectoryState, DiscardedMove, FileKind, Inode, LinkId, Location,
+    Name, Placement, Timestamp, Union,
 };
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -292,7 +292,18 @@ impl Topology {
 
     /// The newest placement that survives cycle popping.
     pub fn get_placement(&self, inode: Inode) -> Option<Placement> {
-        self.get_record(inode)?.placements.into_iter().nth_back(self.get_pop_count(inode))
+        let (mut placement, name) = self.decode_placement(inode)?;
+        placement.location.name = Name::copy_from_slice(name);
+        Some(placement)
+    }
+
+    /// Like [`Self::get_placement`], with the name apart, which saves an allocation.
+    fn decode_placement(&self, inode: Inode) -> Option<(Placement, &[u8])> {
+        summary::decode_placement(self.get_encoded_record(inode)?, self.get_pop_count(inode))
+    }
+
+    fn get_creation(&self, inode: Inode) -> Option<Creation> {
+        self.decode_placement(inode)?.0.creation
     }
 
     pub fn get_parent(&self, inode: Inode) -> Option<Inode> {

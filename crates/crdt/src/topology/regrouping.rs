@@ -46,10 +46,7 @@ impl<'a> Regrouping<'a> {
                 return None;
             }
             // Whether a changed class is in effect depends on other directories, which must count as written.
-            if topology
-                .get_placement(inode)
-                .is_some_and(|each| each.creation.is_some_and(|each| each.changed_class.is_some()))
-            {
+            if topology.get_creation(inode).is_some_and(|each| each.changed_class.is_some()) {
                 pending.extend(topology.list_siblings(inode));
             }
             let (before, after) = (topology.get_members(&inode), self.resolve_members(inode));
@@ -126,7 +123,7 @@ impl<'a> Regrouping<'a> {
             index += 1;
         }
         // A member without a creation was renamed. The others have joined it, so it is the oldest.
-        let get_age = |inode| topology.get_placement(inode).and_then(|each| Some(each.creation?.timestamp));
+        let get_age = |inode| topology.get_creation(inode).map(|each| each.timestamp);
         members.sort_by_cached_key(|&member| (get_age(member), member));
         members
     }
@@ -134,9 +131,9 @@ impl<'a> Regrouping<'a> {
     /// Keeps the `candidates` that have the name and the effective class of the first.
     fn retain_class(&self, candidates: &mut Vec<Inode>) {
         let placements =
-            Vec::from_iter(candidates.iter().filter_map(|&each| Some((each, self.topology.get_placement(each)?))));
-        let named = placements.iter().filter(|(_, each)| each.location.name == placements[0].1.location.name);
-        let creations = Vec::from_iter(named.filter_map(|(inode, each)| Some((*inode, each.creation?))));
+            Vec::from_iter(candidates.iter().filter_map(|&each| Some((each, self.topology.decode_placement(each)?))));
+        let named = placements.iter().filter(|(_, (_, name))| *name == placements[0].1.1);
+        let creations = Vec::from_iter(named.filter_map(|(inode, (each, _))| Some((*inode, each.creation?))));
         let get_class = |creation: &Creation| {
             let mut peers =
                 creations.iter().filter(|(_, other)| other.class == creation.class && !other.is_separated());

@@ -9,7 +9,8 @@ use crate::directory::StoredKind;
 use crate::{Inode, Location, Name, Placement, Timestamp};
 
 /// The encoding of a [`DirectoryRecord`](crate::DirectoryRecord), with borrowed names.
-type StoredRecord<'a> = (SmallVec<[(Timestamp, StoredKind, Inode, &'a [u8]); 2]>, SmallVec<[Timestamp; 1]>, u32, u64);
+type StoredRecord<'a> = (StoredPlacements<'a>, SmallVec<[Timestamp; 1]>, u32, u64);
+type StoredPlacements<'a> = SmallVec<[(Timestamp, StoredKind, Inode, &'a [u8]); 2]>;
 
 #[derive(Clone, Default)]
 pub struct RecordSummary {
@@ -19,6 +20,13 @@ pub struct RecordSummary {
     pub(super) liveness: Liveness,
     /// That of the newest placement.
     pub(super) key: PlacementKey,
+}
+
+/// The placement that has `newer_count` above it in the `encoded` record, with its name apart. Only a deep stack needs an allocation.
+pub(super) fn decode_placement(encoded: &[u8], newer_count: usize) -> Option<(Placement, &[u8])> {
+    let placements: StoredPlacements = codec::decode_prefix(encoded).expect("the value is a directory record");
+    let (base, kind, parent, name) = placements.into_iter().nth_back(newer_count)?;
+    Some((Placement::from((base, kind, Location::new(parent, Name::new()))), name))
 }
 
 impl RecordSummary {

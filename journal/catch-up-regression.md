@@ -1,4 +1,4 @@
-# Catch-up is slower than in 0.3.0
+# Catch-up became slower than in 0.3.0
 
 The work on recovery points, history rows and private directories was only measured with `metadata`, where it cost 10% of CPU. The first
 `catch-up` at full load afterwards did not end within its timeout. The first guess was the new sorted runs. That was wrong: the commit before all
@@ -32,13 +32,57 @@ So the cost is that function and the work for its results, not the walk and not 
 another site above it. Each resulting relocation has the ownership of all its ancestors locked and read from their shards, in two further steps, and again in
 each later merge that finds it. A relocation restricts nothing unless one of those ancestors is private.
 
-Even without the rule, this catch-up is no faster than that of 0.3.0. The gains of the replay do not reach five sites on one machine at this size.
+Even without the rule, this catch-up is no faster than that of 0.3.0. The gains of the replay do not reach five sites on one machine at this size. [The catch-up of five sites](five-site-catch-up.md) continues from there.
 
-## Next
+## The fix
 
-1. Let the topology shard know which directories are barriers, and drop a departure before the comparison if none is above its former parent.
-   The proof must cover a narrowing that races the merge, and a barrier that the same merge creates.
-2. Measure every change of the merge with five origins and a partition, not only with the replay. Run 10 million operations, and `--shared-paths`. That is in [the catch-up of five sites](five-site-catch-up.md).
+The benchmark's `chmod` calls are on files, so its tree has no barrier at all. A firm's tree has one above almost everything.
+
+| Option | Result |
+|---|---|
+| A flag for each directory that may be a barrier | Not built. Under a umask of 027 every directory has it, and `tar` and `cp -a` give each mode 700 for a moment |
+| A copy of each ownership register on the topology shard | Not built. It needs a migration, and a second merge of every `chmod` |
+| Each move states whether it has entered a barrier at its own site | Not built. Two harmless moves of different sites can combine to one that enters |
+| A cache of who can search each directory, and a state in the row of each departure | Chosen. It only filters, so the rule for races is unchanged |
+
+`mkdir` writes the cached value, a change deletes it, and a merge that lacks it asks the directory's shard once. Until then the directory counts as a barrier
+that no other implies, which cancels if it is above both parents. So an upgraded store needs no migration. `fsck` compares each row with its header.
+
+A departure is *exposing* if its former parent can exclude a user whom its parent admits. Only those are compared. The hard part is a stored departure that
+was harmless and becomes exposing, because its former parent gains a barrier. So a merge walks down from each directory that has gained one since the previous
+search, also by a local call, and marks the exposing departures in their rows. A first idea was to walk down only from the gains of the cut itself. That leaks if this site
+has given the directory the same barrier after the departure, which `departure_that_a_later_call_makes_exposing_is_remembered` shows.
+
+The comparison itself walked the graph once for each change. It now shares one walk between the changes of a site, newest first, and starts again only when
+an older change races a departure that a newer one had observed. The result is the same, which a test checks on random graphs.
+
+`measure_topology_shard 50000 CALLS TRAFFIC` merges four origins that were cut off from each other. These are single runs on a busy machine, with
+[parallel steps](topology-worker.md#parallel-steps). The figures are µs of all workers of the leader for each operation, checkpoints included.
+
+| Traffic | 60,000 calls | 240,000 calls | Departures compared in all merges, of 30,000 and 120,000 |
+|---|--:|--:|---|
+| No barrier | 12.5 | 12.4 | None |
+| All below one directory of mode 770 | 12.3 | 12.3 | None |
+| All of mode 750 | 12.9 | 11.9 | None |
+| One in a hundred of mode 700, and random moves across them | 24.0 | 21.5 | 53,680 and 248,733 |
+
+In the last row, each merge compares nearly all stored departures again, because races pass on through random moves until they connect the whole tree. The
+cost is then linear for each merge, and so grows with the square of the number of merges. These runs had about five large ones.
+
+## Moves that wait for the merge
+
+The merge locks the ancestors of each merged move against local moves and narrowings. In a catch-up under load, 172 of the 187 local calls that waited for a merge
+were such moves. They waited for up to a second, and made flow control shrink the cuts from 390,000 operations to 50,000.
+
+| Option | Result |
+|---|---|
+| No locks on ancestors, and one lock that every gain of a barrier needs | Not built. `chmod -R` would wait for every merge |
+| That, only while no barrier has changed lately | Not built. It would help the benchmark alone, because in a firm one always has |
+| A move that gains no barrier takes no lock | Leaks: a `chmod 700` of its destination follows within the same merge |
+| Such a move gives the merge the locks of its new ancestors | Chosen: `namespace/src/passing_moves.rs` |
+
+A move still waits if the merge has logged its `Prepare` without one of those locks, since a new leader would not know of it. The test fails both without the handed
+locks and without the comparison of barriers.
 
 ## The cost of filesets
 

@@ -47,7 +47,7 @@ the former parent. The problem is to find the pair, in either order, at every si
 | Option | Result |
 |---|---|
 | Only the site of the private write checks, and publishes its restriction | Not built. The other sites would show the content until that arrives |
-| The topology shard knows which directories are private | Not built. It needs a backfill, and filters nothing under a umask of 027. It remains the way to make the search cheaper |
+| The topology shard knows which directories are private | Not built at first. A [cache of their barriers](catch-up-regression.md#the-fix) now filters the search |
 | Each merge walks up from all unstable moves | Not built. In a catch-up, that is every move of 12 hours, in each merge |
 | Read the former parents from the placement stacks | Rejected. A site retracts its oldest unstable placement after four moves, which can be the one that another site still shows |
 | A row for each departure and each narrowing, until it is stable | Chosen. A departure walks up, and a change walks down. The mean subtree is as large as the mean depth |
@@ -127,6 +127,7 @@ a stream whose request a partition has dropped continues only after 10 s.
 - A writer of a file with over eight links names only the first link's directory. If that is private, a racing `ln` restricts the file
   although another link is public.
 - Operations of formats 1 to 3 have no context, so a backlog from before the upgrade is checked only for lost and undone moves.
-- A move that a site has undone before its upgrade has no report. That site restricts the directory when the move is restored, and the others follow.
+- A move that a site has undone before its upgrade has no report. That site restricts the directory when the move is restored, and the others follow. A report at the upgrade
+  would follow the earlier writes in the stream, so it could protect only later ones.
 - A deliberate move out of a private directory is restricted if it races the report of an undone move above it. So is an undone directory
   that a site merges together with its restoration and a later deliberate move. Both err on the safe side.

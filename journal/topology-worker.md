@@ -65,14 +65,40 @@ so its effect on the merge rate of a large site is not known.
 With the change, `steps_are_linear_in_the_depth` exceeded its limit, with 1,009 steps per directory. Each merge with dependent records walked from them to the
 root, to find cycles with independent ones. It now skips that if no independent record has another parent, and the test counts 538.
 
+## Parallel steps
+
+On 200 machines, this shard took [11 µs for each directory operation](where-the-time-goes.md), on one thread. A profile of `measure_topology_shard` with four origins gave the parts of that:
+
+| Work | µs | Now |
+|---|--:|---|
+| Decoding, which in a backlog overlaps the previous merge | 3.1 | Six ranges of inodes |
+| Loading the previous cut into the copy | 2.7 | Step 0 waits only for the nodes, 1.2 µs. The indexes follow on another thread |
+| Waiting for the event loop to load it too, to check the local moves in flight | 1.8 | Only the rows on their paths |
+| Reading and changing records, and collecting their locks | 2.3 | Six ranges |
+| Stating pending parents | 0.3, estimated | They are part of the lock set |
+| Grouping and checking the records | 1.0 | Serial |
+| Routing effects, and encoding messages and rows | 2.9 | Six ranges |
+| The search for departures, in step 1 | 1.2 | Serial, beside step 1 of the data shards |
+
+By that count the serial time of step 0 falls from 11 µs to 3.1, and the search adds 1.2. The changes were not timed one by one. With 120,000 calls, side by side on a busy machine, the
+leader's event loop took 5.3 µs before and 2.9 after, and all its workers 22.7 and 11.5. Part of that is from larger cuts, and an earlier run of the old build gave 4.3 and 17.5.
+
+The ranges are ordinary computations of the job, so the simulator runs them too. Threads inside one computation would have saved two hand-offs, but need another pool.
+
+## Unions
+
+`catch-up --shared-paths` was slow for another reason than expected. The site's counters showed merges for 5% to 40% of the time, and maintenance jobs of up to 4 s for the
+rest. Those rebuilt the index of clashes of 512 unions on each shard, with five scans for each member. That is now a task of each leader, in transactions of 2 ms that wait for no lock,
+and it skips empty members. With 300,000 operations on four busy cores, convergence took 31 s before, and 20 and 44 s after, the latter under a profiler: only the counters tell the difference.
+
+What remains is the evaluation of dependent records, 17 µs each and serial. Its profile is flat. One further dependent record used to repeat it up to four times, and now at most once if half are dependent.
+
 ## Open points
 
-- **The search for departures is the largest serial part.** It visits every ancestor and descendant of every move, although a race matters only below a private directory.
-  A topology shard that knew those directories could skip most of it. It also only reads the copy, so threads could share it once a node's parent hint is atomic.
-- Records are applied and routed on one thread. Ranges of inodes are independent until `MergeBatch`.
-- The copy loads a cut after its commit, so in a backlog the next merge waits for that. A speculative copy would load it during step 1, and is needed for late locking too.
-- The locks of a cut are still held from step 0. Pending parents are set one by one on the loop, and each enters its lock into the lock table.
-- A turn of 35 ms remains, presumably the commit of the cut's rows to the table. The shard cannot use sorted runs until both copies read their rows from one.
+- Loading the previous cut is now the largest serial part. The copy could load a cut before its commit, and undo that after an abort. Not built.
+- A site whose directories are mostly in unions merges about 60,000 of them a second. Independent unions could be evaluated side by side only on separate copies.
+- The locks of a cut are still held from step 0.
+- The commit of a cut is one turn of 0.7 µs for each operation, 40 ms for the largest. Half of that is page faults. The shard cannot use sorted runs until both copies read their rows from one.
 - `large_union_commit_costs_elections` was not run again, and its cause remains: each replica decodes all `Union` rows of a merge in one turn. Only the copy for jobs does that on a worker.
 - `many_clashes_in_name_group_stall_calls` is not fixed. A scan of the names with a longer common prefix would need no new format, but the keys of a group are ordered by
   a checksum of the whole name. So it takes an index of the conflicts by their literal name, and a migration that builds it.

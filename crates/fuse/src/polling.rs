@@ -14,22 +14,19 @@ const MIN_SERIAL_COUNT: u32 = 64;
 /// Longer than a slow commit, which a serial caller waits for between two requests.
 const MAX_SERIAL_INTERVAL: Duration = Duration::from_millis(10);
 
-/// The latest requests that two threads have made without a pause. `rsync` is two processes that take turns.
+/// The latest requests that one thread has made without a pause.
 #[derive(Clone, Copy, Default)]
 struct Series {
-    /// The last caller, and the previous one.
-    thread_ids: [u32; 2],
+    thread_id: u32,
     request_count: u32,
     last_time: Duration,
 }
 
 impl Series {
     fn add_request(self, thread_id: u32, now: Duration) -> Self {
-        let is_continued = self.thread_ids.contains(&thread_id) && now < self.last_time + MAX_SERIAL_INTERVAL;
+        let is_continued = thread_id == self.thread_id && now < self.last_time + MAX_SERIAL_INTERVAL;
         let request_count = if is_continued { self.request_count.saturating_add(1) } else { 1 };
-        let thread_ids =
-            if thread_id == self.thread_ids[0] { self.thread_ids } else { [thread_id, self.thread_ids[0]] };
-        Self { thread_ids, request_count, last_time: now }
+        Self { thread_id, request_count, last_time: now }
     }
 }
 
@@ -52,23 +49,11 @@ impl Polling {
         }
     }
 
-    /// Call at the start of a request, which a node's reply can follow.
-    pub fn expect_reply(&self) {
-        if self.is_serial() {
+    /// A node's reply follows the start of a request, and the caller's next request follows its end.
+    pub fn expect_event(&self) {
+        if self.series.get().request_count >= MIN_SERIAL_COUNT {
             self.poller.expect_event();
         }
-    }
-
-    /// Call at the end of a request, which the caller's next one follows.
-    pub fn expect_request(&self) {
-        if self.is_serial() {
-            self.poller.expect_event();
-            self.poller.expect_prompt_event();
-        }
-    }
-
-    fn is_serial(&self) -> bool {
-        self.series.get().request_count >= MIN_SERIAL_COUNT
     }
 }
 
@@ -77,13 +62,13 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_third_thread_or_a_pause_ends_a_series() {
-        let requests = [(1, 0), (1, 1), (2, 2), (1, 3), (2, 4), (3, 5), (3, 6), (3, 20)];
+    fn another_thread_or_a_pause_ends_a_series() {
+        let requests = [(1, 0), (1, 1), (1, 2), (2, 3), (2, 4), (2, 20)];
         let mut series = Series::default();
         let counts = requests.map(|(thread_id, milliseconds)| {
             series = series.add_request(thread_id, Duration::from_millis(milliseconds));
             series.request_count
         });
-        assert_eq!(counts, [1, 2, 1, 2, 3, 1, 2, 1]);
+        assert_eq!(counts, [1, 2, 3, 1, 2, 1]);
     }
 }

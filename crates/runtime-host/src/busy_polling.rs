@@ -11,7 +11,6 @@ use crate::load;
 
 /// Longer than a commit on a fast disk.
 const POLLING_TIME: Duration = Duration::from_micros(1500);
-const PROMPT_POLLING_TIME: Duration = Duration::from_micros(100);
 const LOAD_CHECK_INTERVAL: Duration = Duration::from_millis(20);
 /// A shorter turn of the event loop has found no event, and does not count as utilization.
 const EMPTY_TURN_TIME: Duration = Duration::from_micros(5);
@@ -37,18 +36,7 @@ impl BusyPoller {
             let load_average = std::fs::read_to_string("/proc/loadavg").unwrap_or_default();
             self.load_check.set((has_idle_cores(&load_average, self.core_count), now + LOAD_CHECK_INTERVAL));
         }
-        if self.load_check.get().0 {
-            self.poll_until(now + POLLING_TIME);
-        }
-    }
-
-    /// Like [`Self::expect_event`], for an event that is due so soon that polling costs no more than sleeping, at any load.
-    pub fn expect_prompt_event(self: &Rc<Self>) {
-        self.poll_until(Instant::now() + PROMPT_POLLING_TIME);
-    }
-
-    fn poll_until(self: &Rc<Self>, end_time: Instant) {
-        if self.end_time.replace(self.end_time.get().max(Some(end_time))).is_none() {
+        if self.load_check.get().0 && self.end_time.replace(Some(now + POLLING_TIME)).is_none() {
             tokio::task::spawn_local(self.clone().poll_events());
         }
     }

@@ -115,6 +115,7 @@ describe the code as it was when they were written. [The manual](../README.md#do
 - [Creates beside large writes](upload-queue.md)
 - [Latency through a mount](mount-latency.md)
 - [The requests behind a call through a mount](mount-requests.md)
+- [Tools that write through a mount](writing-tools.md)
 - [Path walks, traversals and absent names through a mount](path-walks.md)
 - [What the fixes of 0.3.0 cost](cost-of-0.3.0.md)
 

@@ -13,7 +13,8 @@ use crate::timeouts::TimedAttributes;
 /// The size of `fuse_out_header`.
 const HEADER_BYTES: usize = 16;
 
-/// Answers one request, with `EIO` if it is dropped.
+/// Answers one request. If it is dropped, as when the mount exits, a call of the request can still take effect. So it then answers with
+/// `ETIMEDOUT`, which stands for an unknown outcome.
 pub(crate) struct Responder {
     connection: Option<Arc<OwnedFd>>,
     request_id: u64,
@@ -54,7 +55,7 @@ impl Responder {
 
 impl Drop for Responder {
     fn drop(&mut self) {
-        self.send_message(-libc::EIO, &[]);
+        self.send_message(-libc::ETIMEDOUT, &[]);
     }
 }
 

@@ -107,6 +107,7 @@ describe the code as it was when they were written. [The manual](../README.md#do
 - [The apply path](apply-path.md)
 - [Directory calls](directory-calls.md)
 - [The CPU cost of a local call](local-call-cost.md)
+- [Where the time of a local call goes](local-calls.md)
 - [Log and network batching](log-and-network-batching.md)
 - [A budget for messages](message-budget.md)
 - [Commits and round trips for small files](small-files.md)

@@ -27,5 +27,9 @@ The case `failover_under_load` saturates two processors with two sites, and is e
 A failover adds about the time of the election to the queueing delay at either load. The shorter lease does not reach 2 s, and would depose the leaders of
 loaded nodes, so it was not kept. Only refusing calls would bound the queues.
 
-The last row is slow because a leader that hears nobody keeps sending heartbeats for one to two leases. A shorter time would depose leaders of overloaded
+**What the case measures.** With a release build on a contended machine, all of about 2,600 calls over 1.5 s were the move between directories, also at the
+site without a fault. The kernel runs one such move at a time on each mount, so 192 processes queue for 192 commits. A faster election cannot shorten that queue.
+[Local calls](../../local-calls.md#failover) has runs without mounts.
+
+The last row of the first table is slow because a leader that hears nobody keeps sending heartbeats for one to two leases. A shorter time would depose leaders of overloaded
 followers more often, and was not tried.

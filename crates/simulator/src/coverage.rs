@@ -71,6 +71,7 @@ pub const PROBES: &[(&str, u64)] = &[
     ("namespace.reported_move_restored", 5000),
     ("namespace.revival_followed", 200),
     ("namespace.revived_member_split", 2000),
+    ("namespace.subtrees_searched", 200),
     ("namespace.successor_stored", 200),
     ("namespace.stable_cycle_pinned", 20_000),
     ("namespace.topology_effects_corrected", 200),

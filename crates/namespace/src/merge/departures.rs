@@ -88,6 +88,8 @@ pub(super) async fn find_relocations(
         }
         step.lock_set(locks).await?;
         if mem::replace(&mut start_count, search.starts.len()) < start_count {
+            probe!("namespace.subtrees_searched");
+            count!("merges.subtree_searches");
             state.passing_moves.wait_for_moves(step).await?;
         }
     };
@@ -277,8 +279,9 @@ impl Search {
     /// Returns whether the directory can have gained a barrier.
     fn check_stored_change(&mut self, copy: &JobTopology, key: PathChangeKey) -> bool {
         self.checked.insert(key);
-        let parents = self.tree.get_parent(copy, key.directory).zip(key.former_parent);
-        let has_gained = parents.is_none_or(|(parent, former)| self.tree.can_exclude_more(copy, parent, former));
+        let has_gained = self.tree.get_parent(copy, key.directory).is_some_and(|parent| {
+            key.former_parent.is_none_or(|former_parent| self.tree.can_exclude_more(copy, parent, former_parent))
+        });
         if has_gained {
             self.add_start(key.directory);
         }

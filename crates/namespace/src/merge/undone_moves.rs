@@ -121,6 +121,8 @@ fn record_undone_moves(
     let narrowings = popped.iter().map(|&(directory, _)| (directory, None));
     for (directory, former_parent) in narrowings.chain(restored.iter().map(|&(inode, parent)| (inode, Some(parent)))) {
         let key = PathChangeKey { directory, former_parent, timestamp };
-        write_path_change(key, CheckState::Unchecked, &mut |write| commit.writes.push(write));
+        // The search of this merge has compared the barriers of each popped directory.
+        let check_state = if former_parent.is_some() { CheckState::Unchecked } else { CheckState::Harmless };
+        write_path_change(key, check_state, &mut |write| commit.writes.push(write));
     }
 }

@@ -247,6 +247,22 @@ fn races_below_equal_barriers_are_neither_compared_nor_read_from_other_shards() 
     }
 }
 
+#[test]
+fn undone_and_restored_moves_between_open_directories_start_no_search_of_subtrees() {
+    Simulation::run(1, async |simulation| {
+        let scripts = ["mv open/e public/d/e", "mv public/d open/e/d", "mv open/e open/g"];
+        let cluster = start_race(simulation, "mkdir public/d; mkdir public/d/s; mkdir open/e", &scripts).await;
+        set_observer(Some(Box::new(|name, _| assert_ne!(name, "namespace.subtrees_searched"))));
+        cluster.pull_operations(SiteId(0), &[SiteId(1)]).await;
+        for script in ["mkdir open/x", "mv open/x public/x"] {
+            run_script(&cluster, 1, script).await;
+            cluster.pull_operations(SiteId(0), &[SiteId(1)]).await;
+        }
+        merge_sites(&cluster).await;
+        set_observer(None);
+    });
+}
+
 /// One site makes all its calls at once. The other makes one in each millisecond, so some fall within the merge of those.
 #[test]
 fn call_during_a_merge_either_follows_it_or_races_it() {

@@ -57,9 +57,13 @@ impl Cache {
         Some(Ok(reply))
     }
 
+    pub fn has_name(&self, shard: ShardId, parent: Inode, name: &[u8]) -> bool {
+        self.read_name(shard, parent, name).is_some()
+    }
+
     /// Whether a lookup of `name` would be answered without a node, with the attributes of `inode`.
     pub fn has_entry(&self, shard: ShardId, parent: Inode, name: &[u8], inode: Inode) -> bool {
-        self.read_name(shard, parent, name).is_some()
+        self.has_name(shard, parent, name)
             && (self.shard_map.get_home_shard(inode) != shard || self.find_attributes(inode).is_some())
     }
 

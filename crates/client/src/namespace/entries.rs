@@ -87,6 +87,7 @@ impl Client {
 
     pub async fn lookup_entry(&self, parent: Inode, name: &[u8]) -> Result<Entry, Error> {
         let (connection, name) = (&self.shared.connection, Bytes::copy_from_slice(name));
+        self.record_lookup(parent, &name);
         let cache = connection.cache.get().filter(|cache| cache.lacks_name(parent, &name));
         let result = self.send_call(Call::Lookup { parent, name }).await;
         if result.as_ref().is_err_and(|error| error.is_not_found())

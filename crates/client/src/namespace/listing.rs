@@ -192,7 +192,7 @@ impl Listing {
         self.start_prefetching(&content);
         let content = Rc::new(content);
         if self.handle_lease.is_some() {
-            self.client.record_listed_page(self.directory, content.clone());
+            self.client.record_listed_page(self.directory, cursor, content.clone());
         }
         self.page = Some(Page { start: cursor, content, leased_count: 0, batches: VecDeque::new() });
         Ok(())

@@ -7,10 +7,11 @@
 //! The read waits for an `execve` only between the end of the process's other threads and the start of the new program.
 //! No path is walked in that time, so it cannot wait for a thread that has a request on a directory.
 
-use std::cell::{Cell, RefCell};
+use std::cell::RefCell;
 use std::fs::File;
-use std::io::{self, ErrorKind};
+use std::io;
 use std::os::unix::fs::FileExt;
+use std::path::PathBuf;
 
 use pandofs_client::{Attributes, Error, Inode, is_directory_inode};
 use pandofs_runtime::HashMap;
@@ -30,13 +31,17 @@ const MAX_ATTEMPT_COUNT: usize = 4;
 pub(crate) struct KernelStacks {
     /// By thread. A file of a thread that has ended fails, even if its id has been reused.
     files: RefCell<HashMap<u32, File>>,
-    /// It takes `CAP_SYS_ADMIN`.
-    is_readable: Cell<bool>,
+    /// It takes `CAP_SYS_ADMIN`, and a `/proc` of this PID namespace.
+    is_readable: bool,
 }
 
 impl Default for KernelStacks {
     fn default() -> Self {
-        Self { files: RefCell::default(), is_readable: Cell::new(*KERNEL_VERSION >= FIRST_SAFE_VERSION) }
+        let own_path = PathBuf::from(std::process::id().to_string());
+        let is_readable = *KERNEL_VERSION >= FIRST_SAFE_VERSION
+            && std::fs::read_link("/proc/self").is_ok_and(|path| path == own_path)
+            && std::fs::read("/proc/thread-self/stack").is_ok_and(|stack| !stack.is_empty());
+        Self { files: RefCell::default(), is_readable }
     }
 }
 
@@ -45,14 +50,8 @@ impl KernelStacks {
     fn is_checking_permission(&self, thread_id: u32) -> bool {
         let mut buffer = [0; MAX_STACK_BYTES];
         for _ in 0..MAX_ATTEMPT_COUNT {
-            match self.read_stack(thread_id, &mut buffer) {
-                Ok(0) => {}
-                Ok(length) => return is_permission_stack(&buffer[..length]),
-                Err(error) if matches!(error.kind(), ErrorKind::PermissionDenied | ErrorKind::NotFound) => {
-                    self.is_readable.set(std::fs::read("/proc/thread-self/stack").is_ok());
-                    return false;
-                }
-                Err(_) => {}
+            if let Ok(length @ 1..) = self.read_stack(thread_id, &mut buffer) {
+                return is_permission_stack(&buffer[..length]);
             }
         }
         false
@@ -87,7 +86,7 @@ impl Context {
     /// The attributes for a request on `node`, if it is a permission check of a directory that should do without exact times.
     pub async fn find_checked_attributes(&self, node: NodeId, directory: Inode) -> Option<Result<Attributes, Error>> {
         let stacks = &self.mount.kernel_stacks;
-        if !(is_directory_inode(directory) && stacks.is_readable.get() && self.thread_id != 0) {
+        if !(is_directory_inode(directory) && stacks.is_readable && self.thread_id != 0) {
             return None;
         }
         let last = self.mount.last_attributes.find_attributes(node).filter(|last| last.inode == directory)?;

@@ -53,5 +53,5 @@ fn a_traversal_finds_its_directories_and_files_in_the_cache() {
 fn a_traversal_leases_the_names_of_a_large_directory_in_batches() {
     let counts = start_mounts(1, "mkdir large; cd large; seq 1500 | xargs touch")
         .count_messages("test $(find mnt/large -type f -size 0 | wc -l) = 1500");
-    counts.assert_sum_below(&["Lookup", "LeaseNames", "GetAttributes"], 500);
+    counts.assert_sum_below(&["Lookup", "LeaseNames", "GetAttributes"], 300);
 }

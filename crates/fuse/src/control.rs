@@ -223,7 +223,7 @@ impl Context {
             }
             Command::RemoveUnchangedFile { .. } if self.mount.flags.is_read_only => return Err(Errno::EROFS.into()),
             Command::RemoveUnchangedFile { name, expected } => {
-                encode(&self.client.remove_unchanged_file(directory?.inode, &name, expected).await?)
+                encode(&self.client.with_own_recalls().remove_unchanged_file(directory?.inode, &name, expected).await?)
             }
             Command::CloneTree { source, target } => {
                 encode(&Box::pin(self.clone_tree(directory?.inode, &source, &target)).await)

@@ -35,3 +35,8 @@ not heard for 15 s even through a third, the read ends, and so does its repetiti
 One failed after 31 s although its site had a quorum again. Each new leader restarts the dead holder's lease, and the waiter counted all of that as a queue that does not advance. A new term now
 counts as progress. Carrying the holder's silence over to the next leader was rejected, because a leader that the waiter never reached can have renewed the lease. The wait also counts toward the
 call timeout, down to a third of that, so an outage during it ends the call at 12 s. A write that loses its quorum at the end of a lease of 15 s can still take 19 s.
+
+## Not done
+
+The end of a mount process still fails every job of its host. Keeping the FUSE descriptor in a supervisor is the small part. A successor also needs the kernel's node ids, handles, locks
+and page state, which now live in the memory of `fuse`, `vfs` and `client`, and an answer to each request that the dead process had read.

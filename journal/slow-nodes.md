@@ -16,15 +16,18 @@ The hard part is not to move a leader that is slow *because it leads*. That dela
 | Which statistic? | The worst packet of each second. | A percentile of packets. Clients wait during a stall, so few packets see it. |
 | How is own work told apart? | Twice the most thread time between two ticks is subtracted, at either end. Seconds with a packet of over 64 KiB are not judged. | Busy time, which includes the stall. |
 | Who decides? | The balancer, through the preferred leaders of the map. `status` runs the same function on the same reports. | The slow node, which sees only its own links, and whose handovers the map would undo. |
-| A machine that is only half as fast | Stolen time, from `/proc/stat`. Its stalls are far shorter than 80 ms. | A lower threshold, which a node's own turns exceed. |
 
-With as many shards as nodes, a move gives another node two leaderships. So a node keeps its shard until it is about half as fast as the median, unless a chain of moves ends at a node that leads nothing.
 
 ## Wrong guesses
 
 - **Loss is visible within 10 s.** At 5%, TCP repaired most losses in 10 to 60 ms, and only about one second in six had a timeout on a link. It delayed 3 of 1,436 calls of a busy client, and 7 of 368 of a paced one, by over 100 ms.
   So three separate late seconds in 40 s count too. The kernel's count of repeated segments would be faster, but `TCP_INFO` needs unsafe code.
 - **A peer with one prompt link is a good witness.** When all nodes were throttled, some pairs ran in phase, and the others counted as slow. Now the links between all other nodes must be prompt on average.
+- **Stolen time identifies a slow machine, whatever it leads.** The first version moved leaderships off a node whose share of stolen time in `/proc/stat`, against its demand, left it less than 55% of the median's speed.
+  It was landed with only unit tests. At full size, 5 to 10 nodes of each site had 47 to 75% by that measure, or 10 to 40% of the wall time. The share rises with a node's load, so the verdict followed the leaderships.
+  One site made 130 moves in 7 minutes, each of which aborted a merge and cost 2 to 3 s, and 12 nodes led two shards while 12 led none. `fsck` failed eight times in a row. The rule is removed.
+- **Thread time explains all delay that leading causes.** With 12 overloaded nodes on 4 cores, a leader also waits for a processor. Three nodes of one site became slow in turn within 41 s. Now no node is judged
+  while the others are over half busy, a site has few slow nodes at a time, and its backoff doubles with each verdict.
 
 ## Results
 
@@ -35,10 +38,9 @@ With a debug build on 4 cores of a busy machine:
 | `starved_node_keeps_leadership`: p90 of a create, 10 s after the start of the fault | 187 ms (release build) | 15, 12 and 8 ms |
 | `lossy_node_keeps_leadership`: time until `status` names the node | Never | 25, 33 and 20 s |
 
-The rule for stolen time has only unit tests.
-
 ## What remains
 
-- During a catch-up most links carry large packets, so only stolen time is judged.
+- During a catch-up most links carry large packets, so no node is judged.
+- A machine with much stolen time still slows each merge of its site.
 - File data still goes to a slow node. Reads are repeated elsewhere after 300 ms, and a write needs two of three.
 - A link that flaps faster than the 3 s after which a site asks for a relay is not relayed.

@@ -8,7 +8,6 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::mem;
 use std::time::Duration;
 
-use pandofs_runtime::ProcessorTimes;
 use serde::{Deserialize, Serialize};
 
 const INTERVAL: Duration = Duration::from_secs(1);
@@ -24,11 +23,8 @@ const LATE_ROUND_TRIP_MS: i64 = 80;
 const WORK_FACTOR: i64 = 2;
 /// Larger packets wait for the bandwidth of their link, and delay the following ones.
 const MAX_TIMED_PACKET_BYTES: usize = 64 << 10;
-/// With less demand in the window, the stolen share of it is noise.
-const MIN_DEMAND: Duration = Duration::from_millis(700);
-/// The least speed of a machine, in percent of the site's median, that counts as [`Speed::Normal`] and as [`Speed::Reduced`].
-const NORMAL_SPEED_PERCENT: u64 = 70;
-const REDUCED_SPEED_PERCENT: u64 = 55;
+/// No node is judged while the median of the others is busier. Delays then come from queues, and would follow a leadership.
+const MAX_BUSY_PERCENT: u8 = 50;
 
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub struct PacketTiming {
@@ -44,17 +40,8 @@ pub struct PacketTiming {
 pub struct Lateness {
     /// By node index, how often the packets of that peer were late: about 5 for most of the time, or for three separate times.
     pub link_scores: BTreeMap<u16, usize>,
-    /// The share of the processor time that the machine has asked for, and its hypervisor has withheld.
-    pub stolen_percent: Option<u8>,
-}
-
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
-pub enum Speed {
-    #[default]
-    Normal,
-    /// One leadership runs worse than on a normal node, but better than two would there.
-    Reduced,
-    Slow,
+    /// The share of the window in which the busiest event loop was running or waiting for a processor.
+    pub busy_percent: u8,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -94,8 +81,8 @@ pub struct LatenessMeter {
     thread_time: Duration,
     /// Of the previous interval and of this one.
     work_ms: [u16; 2],
-    /// At the start of each interval of the window, and at the end of the last.
-    processor_times: VecDeque<ProcessorTimes>,
+    /// The monotonic time and the busy time at the start of each interval of the window, and at the end of the last.
+    busy_times: VecDeque<(Duration, Duration)>,
 }
 
 impl LatenessMeter {
@@ -129,7 +116,7 @@ impl LatenessMeter {
     }
 
     /// `thread_time` is the processor time of the event loop.
-    pub fn handle_tick(&mut self, now: Duration, thread_time: Duration, read_times: impl FnOnce() -> ProcessorTimes) {
+    pub fn handle_tick(&mut self, now: Duration, thread_time: Duration, busy_time: Duration) {
         let work = thread_time.saturating_sub(mem::replace(&mut self.thread_time, thread_time));
         self.work_ms[1] = self.work_ms[1].max(work.as_millis().try_into().unwrap_or(u16::MAX));
         if now < self.interval_start + INTERVAL {
@@ -144,19 +131,18 @@ impl LatenessMeter {
             push_limited(&mut link.intervals, is_late, LONG_WINDOW_INTERVAL_COUNT);
             link.previous = mem::take(&mut link.current);
         }
-        push_limited(&mut self.processor_times, read_times(), WINDOW_INTERVAL_COUNT + 1);
+        push_limited(&mut self.busy_times, (now, busy_time), WINDOW_INTERVAL_COUNT + 1);
         (self.interval_start, self.work_ms) = (now, [self.work_ms[1], 0]);
     }
 
     pub fn get_lateness(&self) -> Lateness {
         let get_score = |(&node_index, link): (&u16, &Link)| Some((node_index, link.compute_score()?));
-        let window = self.processor_times.front().zip(self.processor_times.get(WINDOW_INTERVAL_COUNT));
-        let stolen_percent = window.and_then(|(first, last)| {
-            let stolen = last.stolen.saturating_sub(first.stolen);
-            let demand = stolen + last.used.saturating_sub(first.used);
-            (demand >= MIN_DEMAND).then(|| (100.0 * stolen.div_duration_f64(demand)) as u8)
-        });
-        Lateness { link_scores: self.links.iter().filter_map(get_score).collect(), stolen_percent }
+        let window = self.busy_times.front().zip(self.busy_times.back()).filter(|(first, last)| first.0 < last.0);
+        let busy_share = window.map_or(0.0, |(first, last)| (last.1 - first.1).div_duration_f64(last.0 - first.0));
+        Lateness {
+            link_scores: self.links.iter().filter_map(get_score).collect(),
+            busy_percent: (100.0 * busy_share) as u8,
+        }
     }
 }
 
@@ -170,6 +156,7 @@ fn push_limited<T>(values: &mut VecDeque<T>, value: T, limit: usize) {
 impl Lateness {
     /// Adds the measurement of another event loop.
     pub fn append_loop(&mut self, next: Self) {
+        self.busy_percent = self.busy_percent.max(next.busy_percent);
         for (index, count) in next.link_scores {
             raise_score(&mut self.link_scores, index, count);
         }
@@ -180,8 +167,9 @@ fn raise_score<K: Ord>(counts: &mut BTreeMap<K, usize>, key: K, count: usize) {
     counts.entry(key).and_modify(|known| *known = count.max(*known)).or_insert(count);
 }
 
-/// The nodes most of whose links are late, if they are few and the links between the others are prompt.
-fn find_late_nodes(measurements: &[Option<&Lateness>]) -> BTreeSet<u16> {
+/// The nodes most of whose links are late, if they are few and the others have prompt links and spare time. `measurements`
+/// are those of all nodes of a site, in index order.
+pub fn find_late_nodes(measurements: &[Option<&Lateness>]) -> BTreeSet<u16> {
     let mut links = BTreeMap::new();
     for (index, lateness) in (0..).zip(measurements).filter_map(|(index, each)| Some((index, (*each)?))) {
         for (&peer, &count) in &lateness.link_scores {
@@ -196,35 +184,19 @@ fn find_late_nodes(measurements: &[Option<&Lateness>]) -> BTreeSet<u16> {
     let late_nodes = BTreeSet::from_iter((0..measurements.len() as u16).filter(is_late));
     links.retain(|(first, second), _| !late_nodes.contains(first) && !late_nodes.contains(second));
     let is_site_prompt = links.values().sum::<usize>() < links.len();
-    if is_site_prompt && 3 * late_nodes.len() <= measurements.len() { late_nodes } else { BTreeSet::new() }
-}
-
-/// The speed of each node, by the `measurements` of all nodes of a site in index order. All comparisons are with other nodes, so
-/// none is slow if all are.
-pub fn classify_speeds(measurements: &[Option<&Lateness>]) -> Vec<Speed> {
-    let late_nodes = find_late_nodes(measurements);
-    let get_speed_percent =
-        |lateness: &Option<&Lateness>| Some(100u64.saturating_sub((*lateness)?.stolen_percent?.into()));
-    let mut speeds = Vec::from_iter(measurements.iter().filter_map(get_speed_percent));
-    speeds.sort_unstable();
-    let median_percent = speeds.get(speeds.len() / 2).copied().unwrap_or(0);
-    let classify_node = |(index, lateness): (u16, &Option<&Lateness>)| {
-        let is_below =
-            |percent| get_speed_percent(lateness).is_some_and(|speed| 100 * speed < percent * median_percent);
-        match lateness {
-            None => Speed::Normal,
-            Some(_) if late_nodes.contains(&index) => Speed::Slow,
-            Some(_) if is_below(REDUCED_SPEED_PERCENT) => Speed::Slow,
-            Some(_) if is_below(NORMAL_SPEED_PERCENT) => Speed::Reduced,
-            Some(_) => Speed::Normal,
-        }
-    };
-    (0..).zip(measurements).map(classify_node).collect()
+    let others = (0..).zip(measurements).filter(|(index, _)| !late_nodes.contains(index));
+    let mut busy_percents = Vec::from_iter(others.filter_map(|(_, each)| Some((*each)?.busy_percent)));
+    busy_percents.sort_unstable();
+    let has_spare_time = busy_percents.get(busy_percents.len() / 2).is_some_and(|&percent| percent <= MAX_BUSY_PERCENT);
+    if is_site_prompt && has_spare_time && 3 * late_nodes.len() <= measurements.len() {
+        late_nodes
+    } else {
+        BTreeSet::new()
+    }
 }
 
 #[cfg(test)]
 mod tests {
-    use super::Speed::{Normal, Reduced, Slow};
     use super::*;
 
     /// Whether a peer with another clock is late, if one packet a second takes `delay_ms` and the receiver works for `work_ms`.
@@ -236,21 +208,21 @@ mod tests {
             sender.record_packet((1, 1), receiver.create_timing(0, now), 0, now + offset + millisecond);
             let timing = sender.create_timing(1, now + offset);
             receiver.record_packet((0, 1), timing, byte_count, now + Duration::from_millis(delay_ms));
-            receiver.handle_tick(now, Duration::from_millis(second * work_ms), ProcessorTimes::default);
+            receiver.handle_tick(now, Duration::from_millis(second * work_ms), Duration::ZERO);
         }
         receiver.get_lateness().link_scores.get(&0).map(|&count| count >= LATE_INTERVAL_COUNT)
     }
 
-    fn classify_site(late_links: &[(u16, u16)], stolen_percents: &[u8]) -> Vec<Speed> {
-        let indexes = || 0..stolen_percents.len() as u16;
+    fn list_late_nodes(late_links: &[(u16, u16)], busy_percents: &[u8]) -> Vec<u16> {
+        let indexes = || 0..busy_percents.len() as u16;
         let create_lateness = |index: u16| Lateness {
             link_scores: (indexes().filter(|&peer| peer != index))
                 .map(|peer| (peer, 7 * usize::from(late_links.contains(&(index, peer)))))
                 .collect(),
-            stolen_percent: Some(stolen_percents[usize::from(index)]),
+            busy_percent: busy_percents[usize::from(index)],
         };
         let measurements = Vec::from_iter(indexes().map(create_lateness));
-        classify_speeds(&Vec::from_iter(measurements.iter().map(Some)))
+        find_late_nodes(&Vec::from_iter(measurements.iter().map(Some))).into_iter().collect()
     }
 
     #[test]
@@ -273,17 +245,14 @@ mod tests {
 
     #[test]
     fn only_the_common_end_of_late_links_is_slow() {
-        assert_eq!(classify_site(&[(1, 0), (2, 1)], &[0; 3]), [Normal, Slow, Normal]);
-        assert_eq!(classify_site(&[(0, 1)], &[0; 3]), [Normal; 3]);
-        assert_eq!(classify_site(&[(0, 1), (1, 2), (2, 0)], &[0; 3]), [Normal; 3]);
+        assert_eq!(list_late_nodes(&[(1, 0), (2, 1)], &[0; 3]), [1]);
+        assert_eq!(list_late_nodes(&[(0, 1)], &[0; 3]), [0; 0]);
+        assert_eq!(list_late_nodes(&[(0, 1), (1, 2), (2, 0)], &[0; 3]), [0; 0]);
     }
 
     #[test]
-    fn stolen_time_counts_against_the_median() {
-        assert_eq!(
-            classify_site(&[], &[3, 5, 20, 40, 55, 4, 4]),
-            [Normal, Normal, Normal, Reduced, Slow, Normal, Normal]
-        );
-        assert_eq!(classify_site(&[], &[50, 55, 60]), [Normal; 3]);
+    fn no_node_is_slow_while_the_others_are_busy() {
+        assert_eq!(list_late_nodes(&[(1, 0), (2, 1)], &[20, 100, 30]), [1]);
+        assert_eq!(list_late_nodes(&[(1, 0), (2, 1)], &[70, 100, 60]), [0; 0]);
     }
 }

@@ -46,5 +46,5 @@ pub use api::{
     ConsensusError, ConsensusOptions, ConsensusStatus, GroupStatus, MAX_COMMAND_BYTES, NotLeader, StateMachine,
 };
 pub use consensus::Consensus;
-pub use lateness::{Lateness, Speed, classify_speeds};
+pub use lateness::{Lateness, find_late_nodes};
 pub use load::ReplicaLoad;

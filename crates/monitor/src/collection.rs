@@ -11,7 +11,7 @@ use futures_util::lock::Mutex;
 use pandofs_client::{BlockingHolder, Client, Credentials, Statistics};
 use pandofs_progress::{AuditState, SitePosition, SiteProgress, format_site_name, get_site_progress};
 use pandofs_progress::{SITE_QUERY_TIMEOUT, list_active_sites};
-use pandofs_server::{NodeStatus, Speed, classify_nodes, get_node_status};
+use pandofs_server::{NodeStatus, find_slow_nodes, get_node_status};
 use pandofs_store::import::list_unimported_sites;
 use pandofs_transport::{Layout, NodeId, ShardId, ShardRouter, SiteId, SiteMap};
 
@@ -141,8 +141,8 @@ impl SiteAnswers {
             Some(sites.iter().map(|each| each.site).filter(|site| listed.contains(site)).map(get_name).collect())
         };
         let lag = Vec::from_iter(peers.iter().map(create_lag_report));
-        let speeds = classify_nodes(&self.statuses);
-        let create_node_report = |index| self.create_node_report(index, speeds[usize::from(index)], sites);
+        let slow_nodes = find_slow_nodes(&self.statuses);
+        let create_node_report = |index| self.create_node_report(index, slow_nodes.contains(&index), sites);
         let nodes = Vec::from_iter(self.map.list_members().map(create_node_report));
         let unavailable_shards = self.progress.unavailable_shards.clone();
         let is_degraded = |shard: &ShardId| !unavailable_shards.contains(shard) && !self.has_all_voters(*shard);
@@ -241,7 +241,7 @@ impl SiteAnswers {
         Some(self.map.find_node(node.index)?.name.clone())
     }
 
-    fn create_node_report(&self, index: u16, speed: Speed, sites: &[Self]) -> NodeReport {
+    fn create_node_report(&self, index: u16, is_slow: bool, sites: &[Self]) -> NodeReport {
         let (record, status) = (&self.map.nodes[usize::from(index)], self.statuses[usize::from(index)].as_ref());
         let has_rank = |shard: ShardId| {
             self.map.placements.get(shard.to_index()).is_some_and(|placement| placement.list_voters().contains(&index))
@@ -270,7 +270,7 @@ impl SiteAnswers {
                 .filter_map(find_name)
                 .collect(),
             has_outdated_cluster_file: status.is_some_and(|status| status.site_count < site_count),
-            is_slow: speed == Speed::Slow,
+            is_slow,
             rack: record.rack.clone(),
             replica_count: self.map.count_replicas(index),
             data: status.and_then(|status| status.chunks),

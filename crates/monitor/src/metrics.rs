@@ -59,7 +59,7 @@ const NODE_GAUGES: &[Definition<NodeValue>] = &[
     ("node_uptime_seconds", "Time since the node started", |_, status| Some(status.uptime.as_secs_f64())),
     ("node_catching_up", "1 while the node copies its shards, or lags behind a leader",
         |node, _| Some((node.state == NodeState::CatchingUp).into())),
-    ("node_slow", "1 if the node's packets are late, or it lacks processor time", |node, _| Some(node.is_slow.into())),
+    ("node_slow", "1 if the node's packets are late", |node, _| Some(node.is_slow.into())),
     ("node_replicas", "Shards with a replica on the node", |node, _| Some(node.replica_count as f64)),
     ("node_leaders", "Shards that the node leads",
         |_, status| Some(status.consensus.groups.iter().filter(|group| group.is_leading).count() as f64)),

@@ -238,7 +238,7 @@ fn list_site_problems(site: &SiteReport, now: f64) -> Vec<Problem> {
     let slow_names = format_names(site.nodes.iter().filter(|node| node.is_slow).map(|node| &node.name));
     if !slow_names.is_empty() {
         let action = "Check the machine's processors, memory and network. Other nodes take its leaderships meanwhile.";
-        let description = format!("slow, by late packets or stolen processor time: {slow_names}");
+        let description = format!("slow, by the delay of its packets: {slow_names}");
         problems.push(Problem { effect: Effect::SlowNode, ..create_problem(Degraded, description, action) });
     }
     if let Some(description) = site.job_failure.clone() {

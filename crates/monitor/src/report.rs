@@ -118,7 +118,7 @@ pub struct NodeReport {
     pub unreachable_nodes: Vec<String>,
     /// Whether its cluster file lacks a site that its own site knows.
     pub has_outdated_cluster_file: bool,
-    /// Whether its packets are late, or it gets much less processor time than the other nodes of its site.
+    /// Whether its packets are late, and those of the other nodes of its site are not.
     pub is_slow: bool,
     /// That in the site's map.
     pub rack: Option<String>,

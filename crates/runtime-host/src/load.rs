@@ -3,8 +3,6 @@
 use std::cell::Cell;
 use std::time::{Duration, Instant};
 
-use pandofs_runtime::ProcessorTimes;
-
 /// The time constant of the moving average.
 const AVERAGING_TIME: Duration = Duration::from_millis(50);
 
@@ -28,17 +26,6 @@ fn record_interval(is_running: bool) -> f32 {
 
 pub(crate) fn get_busy_time() -> Duration {
     BUSY_TIME.get()
-}
-
-/// `text` is that of `/proc/stat`, which counts in units of 10 ms.
-pub(crate) fn parse_processor_times(text: &str) -> Option<ProcessorTimes> {
-    let fields = text.lines().next()?.split_whitespace().skip(1).map(|field| field.parse::<u64>().ok());
-    let &[user, nice, system, _idle, _iowait, irq, softirq, steal, ..] = &fields.collect::<Option<Vec<_>>>()?[..]
-    else {
-        return None;
-    };
-    let to_duration = |count: u64| Duration::from_millis(10 * count);
-    Some(ProcessorTimes { used: to_duration(user + nice + system + irq + softirq), stolen: to_duration(steal) })
 }
 
 pub(crate) fn record_park() {

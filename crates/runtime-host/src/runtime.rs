@@ -107,13 +107,6 @@ impl Runtime for HostRuntime {
         rustix::time::clock_gettime(rustix::time::ClockId::ThreadCPUTime).try_into().unwrap_or_default()
     }
 
-    fn read_processor_times(&self) -> pandofs_runtime::ProcessorTimes {
-        std::fs::read_to_string("/proc/stat")
-            .ok()
-            .and_then(|text| load::parse_processor_times(&text))
-            .unwrap_or_default()
-    }
-
     fn sleep(&self, duration: Duration) -> LocalBoxFuture<'static, ()> {
         Box::pin(tokio::time::sleep(duration))
     }

@@ -23,14 +23,6 @@ use futures_util::future::{Either, select};
 pub use rustc_hash::{FxHashMap as HashMap, FxHashSet as HashSet};
 use tokio::sync::oneshot;
 
-/// The totals of all processors of a machine.
-#[derive(Clone, Copy, Debug, Default)]
-pub struct ProcessorTimes {
-    pub used: Duration,
-    /// In which a processor had work, and the hypervisor did not run it.
-    pub stolen: Duration,
-}
-
 /// The executor of one process, as seen from its thread.
 pub trait Runtime {
     /// Monotonic time since an arbitrary origin.
@@ -56,11 +48,6 @@ pub trait Runtime {
     /// The total time in which this thread has had a processor.
     fn get_thread_time(&self) -> Duration {
         Duration::ZERO
-    }
-
-    /// It reads a file of the kernel.
-    fn read_processor_times(&self) -> ProcessorTimes {
-        ProcessorTimes::default()
     }
 
     fn sleep(&self, duration: Duration) -> LocalBoxFuture<'static, ()>;

@@ -34,7 +34,7 @@ pub use disk_health::{DiskHealth, DiskMonitor, DiskRole};
 pub use founding::{SiteSurvey, create_site, survey_site};
 pub use pandofs_chunks::ChunkStatus;
 use pandofs_consensus::ConsensusError;
-pub use pandofs_consensus::{ConsensusStatus, GroupStatus, Speed};
+pub use pandofs_consensus::{ConsensusStatus, GroupStatus};
 pub use pandofs_namespace::{CallLatencies, LatencyHistogram};
 pub use planes::{LoopResources, NodeOptions, start_data_plane, start_metadata_loop};
 #[cfg(feature = "production")]
@@ -42,7 +42,7 @@ pub use production::run_node;
 #[cfg(feature = "simulation")]
 pub use simulation::{LoopStorage, NodeStorage, SimulatedCluster};
 pub use site_import::{SiteImportError, import_added_site};
-pub use status::{NodeStatus, classify_nodes, get_node_status};
+pub use status::{NodeStatus, find_slow_nodes, get_node_status};
 
 /// How long a planned stop waits for other nodes to take its leaderships.
 #[cfg(any(feature = "production", feature = "simulation"))]

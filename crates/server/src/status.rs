@@ -10,7 +10,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures_util::future::{join, try_join_all};
 use pandofs_chunks::{ChunkClient, ChunkStatus, LinkStatus};
-use pandofs_consensus::{Consensus, ConsensusStatus, Speed, classify_speeds};
+use pandofs_consensus::{Consensus, ConsensusStatus, find_late_nodes};
 use pandofs_namespace::CallLatencies;
 use pandofs_runtime::codec::{decode, encode};
 use pandofs_runtime::disk::{Disk, DiskUsage};
@@ -55,8 +55,8 @@ pub async fn get_node_status(router: &ShardRouter, node: NodeId, timeout: Durati
 }
 
 /// `statuses` are those of one site, by node index.
-pub fn classify_nodes(statuses: &[Option<NodeStatus>]) -> Vec<Speed> {
-    classify_speeds(&Vec::from_iter(statuses.iter().map(|status| Some(&status.as_ref()?.consensus.lateness))))
+pub fn find_slow_nodes(statuses: &[Option<NodeStatus>]) -> BTreeSet<u16> {
+    find_late_nodes(&Vec::from_iter(statuses.iter().map(|status| Some(&status.as_ref()?.consensus.lateness))))
 }
 
 async fn request_status<T: DeserializeOwned>(

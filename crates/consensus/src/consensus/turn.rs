@@ -71,7 +71,7 @@ impl Consensus {
             let led_shards = node.groups.iter().filter(|group| group.is_leading()).map(|group| group.shard).collect();
             node.load_meter.handle_tick(now, self.router.runtime.get_busy_time(), led_shards);
             let runtime = &self.router.runtime;
-            node.lateness_meter.handle_tick(now, runtime.get_thread_time(), || runtime.read_processor_times());
+            node.lateness_meter.handle_tick(now, runtime.get_thread_time(), runtime.get_busy_time());
         }
         let is_busy = self.router.runtime.get_utilization() >= BUSY_UTILIZATION;
         node.groups.iter_mut().for_each(|group| group.append_queued_proposals(is_busy));

@@ -5,6 +5,7 @@
 
 mod changes;
 mod planner;
+mod slow_nodes;
 #[cfg(test)]
 mod tests;
 mod utilization;
@@ -13,7 +14,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use futures_util::future::join_all;
-use pandofs_consensus::{Consensus, Speed};
+use pandofs_consensus::Consensus;
 use pandofs_transport::{
     MapChange, NodeId, NodeState, Role, RouteError, Service, ShardId, ShardRequest, ShardRouter, SiteId, SiteMap,
     register_shard_service,
@@ -21,15 +22,14 @@ use pandofs_transport::{
 
 use self::changes::apply_change;
 use self::planner::{Observation, plan_map};
-use crate::{classify_nodes, get_node_status};
+use self::slow_nodes::SlowNodes;
+use crate::{find_slow_nodes, get_node_status};
 
 const MOVE_INTERVAL: Duration = Duration::from_millis(200);
 const STATUS_TIMEOUT: Duration = Duration::from_secs(1);
 const COMMIT_TIMEOUT: Duration = Duration::from_secs(2);
 /// How long a node counts as recently full.
 const FULL_DISK_BACKOFF: Duration = Duration::from_secs(3600);
-/// How long a node counts as slow after the last such measurement. It bounds the rate of moves if leading is what slows the node.
-const SLOW_NODE_BACKOFF: Duration = Duration::from_secs(120);
 
 #[derive(Clone, Debug)]
 pub struct BalancerOptions {
@@ -52,8 +52,6 @@ struct NodeHistory {
     silence: Duration,
     /// The last time at which the disk was full.
     full_time: Option<Duration>,
-    /// The lowest recent speed, and until when it counts.
-    speed: (Speed, Duration),
 }
 
 struct Balancer {
@@ -114,17 +112,23 @@ impl Balancer {
     async fn run_rounds(self: Rc<Self>) {
         // By node index.
         let mut histories = Vec::new();
+        let mut slow_nodes = SlowNodes::default();
         loop {
             let map = self.router.membership.get_map(self.site);
             let interval = if map.is_settled() { map.get_poll_interval() } else { MOVE_INTERVAL };
             self.router.runtime.sleep(interval).await;
-            if self.run_round(&mut histories, interval).await.is_err() {
+            if self.run_round(&mut histories, &mut slow_nodes, interval).await.is_err() {
                 histories.iter_mut().for_each(|history| history.silence = Duration::ZERO);
             }
         }
     }
 
-    async fn run_round(&self, histories: &mut Vec<NodeHistory>, interval: Duration) -> Result<(), RouteError> {
+    async fn run_round(
+        &self,
+        histories: &mut Vec<NodeHistory>,
+        slow_nodes: &mut SlowNodes,
+        interval: Duration,
+    ) -> Result<(), RouteError> {
         let map = self.read_map().await?;
         let start = self.router.runtime.get_monotonic_time();
         let statuses = join_all((0..).zip(&map.nodes).map(async |(index, record)| {
@@ -134,16 +138,12 @@ impl Balancer {
         .await;
         let elapsed = interval + STATUS_TIMEOUT.min(self.router.runtime.get_monotonic_time() - start);
         histories.resize(map.nodes.len(), NodeHistory::default());
-        let speeds = classify_nodes(&statuses);
-        for (index, &speed) in speeds.iter().enumerate().filter(|&(index, &speed)| speed > histories[index].speed.0) {
-            let lateness = statuses[index].as_ref().map(|status| &status.consensus.lateness);
-            tracing::warn!(?speed, ?lateness, "node {} is slower than the others", map.nodes[index].name);
+        for index in slow_nodes.record_verdicts(&find_slow_nodes(&statuses), map.list_members().count(), start) {
+            let lateness = statuses[usize::from(index)].as_ref().map(|status| &status.consensus.lateness);
+            tracing::warn!(?lateness, "node {} is slower than the others", map.nodes[usize::from(index)].name);
         }
-        let observations = statuses.into_iter().zip(speeds).zip(histories).map(|((status, new_speed), history)| {
-            let NodeHistory { silence, full_time, speed } = history;
-            if new_speed >= speed.0 || start >= speed.1 {
-                *speed = (new_speed, start + SLOW_NODE_BACKOFF);
-            }
+        let observations = (0..).zip(statuses).zip(histories).map(|((index, status), history)| {
+            let NodeHistory { silence, full_time } = history;
             if status.as_ref().is_some_and(|status| status.consensus.is_disk_full) {
                 *full_time = Some(start);
             }
@@ -154,7 +154,7 @@ impl Balancer {
                 status: status.map(|status| status.consensus),
                 has_timed_out: *silence >= self.options.dead_node_timeout,
                 was_recently_full: full_time.is_some_and(|time| start < time + FULL_DISK_BACKOFF),
-                speed: speed.0,
+                is_slow: slow_nodes.contains(index),
             }
         });
         let planned = plan_map(&self.router.layout, &map, &Vec::from_iter(observations), self.options.max_move_count);

@@ -50,7 +50,7 @@ fn observe_node(map: &SiteMap, node_index: u16, is_dead: bool) -> Observation {
         is_disk_failing: false,
         has_timed_out: is_dead,
         was_recently_full: false,
-        speed: Speed::Normal,
+        is_slow: false,
     }
 }
 
@@ -333,29 +333,17 @@ fn replicas_move_to_different_racks_and_return_there_after_a_rebuild() {
     }
 }
 
-/// The number of data shards that each node leads, once no leadership moves any more.
-fn balance_by_speed(node_count: u16, speeds: &[(u16, Speed)]) -> Vec<usize> {
-    let (layout, mut map) = (create_layout(node_count), run_until_stable(create_map(node_count), &[]));
-    for _ in 0..100 {
-        let observe = |index| {
-            let speed = speeds.iter().find(|(other, _)| *other == index).map_or(Speed::Normal, |&(_, speed)| speed);
-            Observation { speed, ..observe_node(&map, index, false) }
-        };
-        let planned = plan_map(&layout, &map, &Vec::from_iter((0..node_count).map(observe)), 2);
-        if std::mem::replace(&mut map, planned) == map {
-            let count_shards = |index| map.placements[1..].iter().filter(|each| each.list_voters()[0] == index).count();
-            return (0..node_count).map(count_shards).collect();
-        }
-    }
-    panic!("the leaderships keep moving");
-}
-
 #[test]
-fn a_slow_node_leads_nothing_and_a_reduced_one_yields_only_to_a_free_node() {
-    assert_eq!(balance_by_speed(3, &[(1, Speed::Slow)])[1], 0);
-    assert_eq!(balance_by_speed(23, &[(7, Speed::Slow)])[7], 0);
-    assert_eq!(balance_by_speed(23, &[(7, Speed::Reduced)]), balance_by_speed(23, &[]));
-    let leading_index = balance_by_speed(24, &[]).iter().rposition(|&count| count == 1).unwrap();
-    let counts = balance_by_speed(24, &[(leading_index as u16, Speed::Reduced)]);
-    assert_eq!((counts[leading_index], counts.iter().max()), (0, Some(&1)), "{counts:?}");
+fn a_slow_node_leads_nothing_after_one_round() {
+    for (node_count, slow_index) in [(3, 1), (23, 7)] {
+        let (layout, map) = (create_layout(node_count), run_until_stable(create_map(node_count), &[]));
+        let plan = |map: &SiteMap| {
+            let observe = |index| Observation { is_slow: index == slow_index, ..observe_node(map, index, false) };
+            plan_map(&layout, map, &Vec::from_iter((0..node_count).map(observe)), 2)
+        };
+        let is_leading = |map: &SiteMap| map.placements.iter().any(|each| each.list_voters()[0] == slow_index);
+        let planned = plan(&map);
+        assert!(is_leading(&map) && !is_leading(&planned));
+        assert_eq!(plan(&planned), planned);
+    }
 }

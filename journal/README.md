@@ -24,7 +24,7 @@ describe the code as it was when they were written. [The manual](../README.md#do
 - [Consensus and the shared log](consensus-log.md)
 - [Restarts that may have an old disk](restart-verification.md)
 - [A crash beside a dead node](replica-exclusion.md)
-- [A restart during a partition](restart-during-partition.md)
+- [A restart during a partition: a design that was removed](restart-during-partition.md)
 - [Moving leaderships off a slow node](slow-nodes.md)
 - [Running adjacent protocol versions together](protocol-ranges.md)
 - [Storage engine](storage-engine.md)

@@ -1,4 +1,6 @@
-# A restart during a partition
+# A restart during a partition: a design that was removed
+
+The rule below was in the product from 1c439037 to the commit that added this paragraph. [Why it was removed](#why-it-was-removed) is at the end.
 
 ## Problem
 
@@ -16,7 +18,7 @@ or timed: the lost history can be a few milliseconds long. So any rule that keep
 | Each item is merged only once two other sites have it | It adds a round trip to the lag, and two sites could not exchange writes beside a third that is cut off. |
 | Send to the inboxes, but let nobody merge | A second copy that users cannot see, and that a retirement would take for history. |
 | The other sites store which sites A has stopped sending to | It needs a durable, ordered record at each, which the stream already is. |
-| **A logs that itself, and ends it by an item of its stream** | Chosen. A restore to a state with the suspension lacks that item, which the existing comparison with the witnesses finds. |
+| **A logs that itself, and ends it by an item of its stream** | Built. A restore to a state with the suspension lacks that item, which the existing comparison with the witnesses finds. |
 
 Each shard keeps its own suspension, so no directive of a deposed topology leader and no restore of single shards can break the argument. Relays are not suspended: what they
 pass on, a witness has.
@@ -43,3 +45,12 @@ now forwards the batches to a witness without keeping them.
 - A witness that is restored from the same backup, and then verified by the suspended site or by `site resume`, can have lost the marker unnoticed.
 - `site resume` ends a suspension without a witness, so a backup from within that suspension is no longer detected without the suspended site.
 - Retiring all witnesses ends a suspension without one. A retired site that still runs can then vouch for a backup from before its retirement.
+
+## Why it was removed
+
+- **It weakened replication that works in 0.3.0.** After a partition flips, two sites that reach each other exchange nothing. A site that merges through one-way links then also waits for
+  operations that depend on the held ones: `no_merge_widens_the_audience_of_content` stalled at seed 1, with five suspended streams and 2,471 lowered cuts. The design took the flip for rare, and a random test met it within an hour.
+- **It added ways to an unnoticed fork.** One was found and fixed, and the three above remained. Without the rule, a restored site waits for every holder of its lost history.
+- **It did not solve the reported case.** `restart_beside_cut_off_site` still failed.
+
+A new origin id for each unverified start remains the only design that has neither cost.

@@ -138,8 +138,6 @@ pub const PROBES: &[(&str, u64)] = &[
     ("store.step_overlapped_topology", 200),
     ("store.stream_gap_found", 200),
     ("store.stream_redirected", 200),
-    ("store.stream_suspended", 1000),
-    ("store.suspension_ended", 1000),
     ("store.writes_staged_in_parts", 200),
     ("transport.call_refused_at_once", 2000),
     ("transport.calls_forwarded", 200),

@@ -132,9 +132,6 @@ fn generate_options(random: &Simulation) -> NodeOptions {
     store.merge_interval = Duration::from_millis(random.choose(&[20, 50, 100, 100]));
     store.attachment_delay = random.choose(&[Duration::ZERO, store.attachment_delay]);
     store.stream_batch_bytes = random.choose(&[1, 512, store.stream_batch_bytes]);
-    if store.attachment_delay.is_zero() {
-        store.suspension_delay = Duration::from_secs(1);
-    }
     namespace.split_threshold = random.choose(&[1, 2, 4, namespace.split_threshold]);
     namespace.topology_slice_row_count = random.choose(&[1, 1, 2, namespace.topology_slice_row_count]);
     namespace.topology_slice_pause = Duration::from_millis(random.choose(&[0, 20, 200]));

@@ -1,4 +1,4 @@
-# A restarted site sends nothing while another is cut off (partly open)
+# A restarted site sends nothing while another is cut off (open)
 
 **Found by** a model tester, with `restart_beside_cut_off_site`. Nothing is lost, and `status` reports the lag and its cause.
 
@@ -19,6 +19,6 @@ safe, but changes every version vector and inode number.
 
 The fix of `bugs/membership/k4-restore-before-first-contact.md` does not change this argument, and adds sites that have never started to those that are awaited.
 
-A site that was cut off for 30 s before the restart is [no longer awaited](../../restart-during-partition.md).
+Suspending the streams to a long silent site [was built and removed](../../restart-during-partition.md).
 
 **Workaround.** `pandofs site resume`. The case is listed as expected to fail.

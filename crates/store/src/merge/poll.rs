@@ -54,7 +54,6 @@ pub(crate) struct Directive {
     pub is_refused: bool,
     /// Whether the site may send its log: see [`crate::replication::verification`].
     pub is_verified: bool,
-    pub contacts: crate::replication::suspension::Contacts,
     /// `None` until all shards have answered one poll of this topology leader.
     pub commits: Option<CommitVector>,
     pub audits: Audits,

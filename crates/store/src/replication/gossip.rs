@@ -16,7 +16,6 @@ use crate::replication::continuity::StreamPosition;
 use crate::replication::stability::Announcement;
 use crate::replication::stall::Stall;
 use crate::replication::stream::PeerRequest;
-use crate::replication::suspension::Contacts;
 use crate::shard::leader::Leader;
 use crate::{StoreError, VersionVector};
 use pandofs_progress::Retirements;
@@ -42,8 +41,6 @@ pub(crate) struct SiteReport {
 pub(crate) struct Gossip {
     reports: Vec<SiteReport>,
     last_contact: Vec<Duration>,
-    /// When this term has last exchanged reports with each site, in either direction.
-    last_exchanges: BTreeMap<SiteId, Duration>,
     stalls: BTreeMap<SiteId, Stall>,
     change_count: u64,
     /// The greatest version of the own report that another site has sent back.
@@ -52,9 +49,6 @@ pub(crate) struct Gossip {
     min_term: u64,
     /// For the own report.
     pub awaited_sites: Vec<SiteId>,
-    pub awaited_witnesses: Vec<SiteId>,
-    /// See [`Contacts::waived_through`].
-    pub waived_through: u64,
     pub origin_tracker: OriginTracker,
     /// By peer.
     pub(super) lease_listings: BTreeMap<SiteId, LeaseListing>,
@@ -72,33 +66,6 @@ impl Gossip {
     /// The time since the last message of each site.
     pub fn list_silence_times(&self, now: Duration) -> Vec<Duration> {
         self.last_contact.iter().map(|&time| now - time).collect()
-    }
-
-    /// A site outside `known_sites` can still import the state of `site`, which no suspension stops.
-    pub fn describe_contacts(
-        &self,
-        site: SiteId,
-        known_sites: &[SiteId],
-        now: Duration,
-        suspension_delay: Duration,
-    ) -> Contacts {
-        let (own, mut contacts) =
-            (self.get_position(site), Contacts { waived_through: self.waived_through, ..Contacts::default() });
-        for (peer, position) in self.iterate_positions().filter(|&(peer, _)| peer != site) {
-            if own.retirements.get(peer).is_some() {
-                contacts.retired.push(peer);
-                continue;
-            }
-            contacts.positions.push((peer, position.received.get(site)));
-            let exchanged_at = self.last_exchanges.get(&peer).copied();
-            let silence = now - self.last_contact[peer.to_index()].max(exchanged_at.unwrap_or_default());
-            if exchanged_at.is_some() && silence < SILENCE_TIMEOUT.min(suspension_delay) {
-                contacts.present.push(peer);
-            } else if silence >= suspension_delay && known_sites.contains(&peer) {
-                contacts.absent.push(peer);
-            }
-        }
-        contacts
     }
 
     /// Whether `site` hears `origin`, or another site that does.
@@ -163,7 +130,6 @@ impl Gossip {
         };
         position.silent_sites = self.iterate().map(|(other, _)| other).filter(is_silent).collect();
         position.awaited_sites.clone_from(&self.awaited_sites);
-        position.awaited_sites.extend(self.awaited_witnesses.iter().filter(|_| self.awaited_sites.is_empty()));
         // A site that awaits others sends nothing of its own log.
         let is_held = |origin: SiteId| origin != site && !self.get_position(origin).awaited_sites.is_empty();
         let choose_relay = |origin: SiteId| {
@@ -221,7 +187,6 @@ impl Replication {
         for peer in self.shards.list_peer_sites() {
             leader.spawn(self.clone().send_gossip(peer));
         }
-        gossip.last_exchanges.clear();
         gossip.stalls.clear();
         gossip.lease_listings.clear();
         gossip.origin_tracker =
@@ -258,10 +223,8 @@ impl Replication {
                         .call_leader(peer, ShardId::TOPOLOGY, Service::Stream, &request, timeout)
                         .await;
                     if result.is_err() {
-                        return this.measure_round_trip(peer);
+                        this.measure_round_trip(peer);
                     }
-                    let now = this.shards.router.runtime.get_monotonic_time();
-                    this.gossip.borrow_mut().last_exchanges.insert(peer, now);
                 });
             }
             runtime.sleep(ACTIVE_INTERVAL).await;
@@ -277,7 +240,6 @@ impl Replication {
         let gossip = &mut *self.gossip.borrow_mut();
         *gossip.last_contact.get_mut(sender.to_index()).ok_or(StoreError::InvalidRequest)? =
             leader.runtime.get_monotonic_time();
-        gossip.last_exchanges.insert(sender, leader.runtime.get_monotonic_time());
         for (index, (known, report)) in gossip.reports.iter_mut().zip(reports).enumerate() {
             if index == self.shards.site.to_index() {
                 gossip.echoed_version = gossip.echoed_version.max(report.version);

@@ -15,7 +15,6 @@ pub(crate) mod stability;
 mod stall;
 mod standby;
 pub(crate) mod stream;
-pub(crate) mod suspension;
 pub(crate) mod verification;
 
 use std::cell::{Cell, RefCell};

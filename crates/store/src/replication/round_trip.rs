@@ -55,11 +55,11 @@ impl Replication {
     }
 
     /// Runs `calls`, but aborts them if a long round trip to `peer` becomes much shorter.
-    pub(crate) async fn abort_on_recovery<T>(
+    pub(crate) async fn abort_on_recovery(
         &self,
         peer: SiteId,
-        calls: impl Future<Output = Result<T, StoreError>>,
-    ) -> Result<T, StoreError> {
+        calls: impl Future<Output = Result<(), StoreError>>,
+    ) -> Result<(), StoreError> {
         match select(pin!(calls), pin!(self.round_trips[peer.to_index()].recovered.notified())).await {
             Either::Left((result, _)) => result,
             Either::Right(_) => Err(StoreError::Aborted),

@@ -13,7 +13,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures_util::future::{Either, select};
-use pandofs_runtime::{LocalBoxFuture, count, probe};
+use pandofs_runtime::{count, probe};
 use pandofs_transport::{RouteError, Service, SiteId};
 use serde::{Deserialize, Serialize};
 use tokio::sync::{Mutex, Notify, oneshot};
@@ -27,7 +27,6 @@ use crate::replication::continuity::{Continuity, ContinuityChecks, StreamPositio
 use crate::replication::frame::{LogRow, ValidatedItems, compress_items, get_uncompressed_size};
 use crate::replication::gossip::SiteReport;
 use crate::replication::log::{EncodedSegment, read_rows, scan_rows};
-use crate::replication::suspension::Suspension;
 use crate::shard::command::Command;
 use crate::shard::leader::Leader;
 use crate::shard::rows::ShardState;
@@ -73,19 +72,7 @@ pub(crate) enum PeerRequest {
     /// The reply is the receiver's position in the log of this origin.
     Probe(SiteId),
     /// For the topology shard.
-    Gossip {
-        sender: SiteId,
-        reports: Vec<SiteReport>,
-    },
-    /// The receiver keeps nothing, and passes these on to `target` as a [`Self::Batch`] and a [`Self::Probe`].
-    ForwardedBatch {
-        target: SiteId,
-        batch: Batch,
-    },
-    ForwardedProbe {
-        target: SiteId,
-        origin: SiteId,
-    },
+    Gossip { sender: SiteId, reports: Vec<SiteReport> },
 }
 
 /// A leader's view of the log of one origin.
@@ -127,20 +114,12 @@ pub(crate) struct Streams {
     /// From the last poll.
     pub directive: RefCell<Directive>,
     pub continuity: ContinuityChecks,
-    /// The stored one. It includes a site from the proposal that adds it.
-    pub suspension: RefCell<Suspension>,
 }
 
 impl Streams {
     pub fn new(shards: &Shards) -> Self {
         let logs = shards.router.layout.list_sites().map(|origin| OriginLog::new(origin, &shards.options)).collect();
-        Self {
-            site: shards.site,
-            logs,
-            directive: RefCell::default(),
-            continuity: ContinuityChecks::default(),
-            suspension: RefCell::default(),
-        }
+        Self { site: shards.site, logs, directive: RefCell::default(), continuity: ContinuityChecks::default() }
     }
 
     pub fn load_positions(&self, state: &ShardState) {
@@ -186,25 +165,11 @@ impl Streams {
         (origin == self.site || directive.relays.contains(&(origin, peer)))
             && directive.retirements.get(peer).is_none()
             && merged < self.get_usable(origin)
-            && !self.is_suspended(origin, peer)
-    }
-
-    /// A site through which the marker of a suspension is to reach the witness `peer`, which this site does not hear.
-    fn find_forwarder(&self, origin: SiteId, peer: SiteId, variation: u64) -> Option<SiteId> {
-        let present = &self.directive.borrow().contacts.present;
-        let is_needed =
-            origin == self.site && self.suspension.borrow().awaits_witness(peer) && !present.contains(&peer);
-        present.get(variation as usize % present.len().max(1)).copied().filter(|_| is_needed)
-    }
-
-    fn is_suspended(&self, origin: SiteId, peer: SiteId) -> bool {
-        origin == self.site && self.suspension.borrow().sites.contains(&peer)
     }
 }
 
 impl Replication {
     pub(crate) fn start_streams(self: &Rc<Self>, leader: &Rc<Leader>) {
-        leader.streams.suspension.replace(Suspension::load(&leader.table));
         for peer in self.shards.list_peer_sites() {
             for origin in self.shards.router.layout.list_sites().filter(|&origin| origin != peer) {
                 leader.spawn(self.clone().send_log(leader.clone(), origin, peer));
@@ -235,17 +200,13 @@ impl Replication {
         &self,
         leader: &Leader,
         origin: SiteId,
-        (peer, forwarder): (SiteId, Option<SiteId>),
+        peer: SiteId,
         timeout: Duration,
     ) -> Result<u64, StoreError> {
         let get_last_trimmed = || self.get_last_trimmed(leader, origin);
-        let last_trimmed = get_last_trimmed();
-        let (receiver, probe, timeout) = match forwarder {
-            None => (peer, PeerRequest::Probe(origin), timeout),
-            Some(forwarder) => (forwarder, PeerRequest::ForwardedProbe { target: peer, origin }, 2 * timeout),
-        };
+        let (last_trimmed, probe) = (get_last_trimmed(), PeerRequest::Probe(origin));
         let position: StreamPosition =
-            self.shards.router.call_leader(receiver, leader.shard, Service::Stream, &probe, timeout).await?;
+            self.shards.router.call_leader(peer, leader.shard, Service::Stream, &probe, timeout).await?;
         if origin != self.shards.site {
             return if position.through < get_last_trimmed() { Err(StoreError::Aborted) } else { Ok(position.through) };
         }
@@ -273,10 +234,7 @@ impl Replication {
         peer: SiteId,
         probe_timeout: Duration,
     ) -> Result<(), StoreError> {
-        // The clock varies the choice between attempts.
-        let variation = leader.runtime.get_monotonic_time().as_millis() as u64;
-        let forwarder = leader.streams.find_forwarder(origin, peer, variation);
-        let mut sent = self.probe_receiver(leader, origin, (peer, forwarder), probe_timeout).await?;
+        let mut sent = self.probe_receiver(leader, origin, peer, probe_timeout).await?;
         let (log, mut in_flight) = (leader.streams.get_log(origin), VecDeque::new());
         // A new leader of the receiver has the log up to here. It can lack what only batches without items have added.
         let (mut durable_position, mut redirect_count) = (sent, 0);
@@ -285,19 +243,10 @@ impl Replication {
         loop {
             while in_flight.len() < window && sent < log.available.get() && leader.streams.is_due(origin, peer) {
                 let batch = self.create_batch(leader, origin, sent).await;
-                if leader.streams.is_suspended(origin, peer)
-                    || forwarder.is_some() && !leader.streams.suspension.borrow().awaits_witness(peer)
-                {
-                    return Ok(());
-                }
                 sent = batch.through;
                 let (has_items, sent_at) = (!batch.items.is_empty(), leader.runtime.get_monotonic_time());
-                let (receiver, request) = match forwarder {
-                    None => (peer, PeerRequest::Batch(batch)),
-                    Some(forwarder) => (forwarder, PeerRequest::ForwardedBatch { target: peer, batch }),
-                };
-                let timeout = self.extend_timeout(peer, BATCH_TIMEOUT);
-                let reply = self.shards.router.call_once(receiver, leader.shard, Service::Stream, &request, timeout);
+                let (request, timeout) = (PeerRequest::Batch(batch), self.extend_timeout(peer, BATCH_TIMEOUT));
+                let reply = self.shards.router.call_once(peer, leader.shard, Service::Stream, &request, timeout);
                 in_flight.push_back((SentBatch { through: sent, has_items, sent_at }, Box::pin(reply)));
             }
             let Some((batch, reply)) = in_flight.front_mut() else {
@@ -383,10 +332,7 @@ impl Replication {
     ) -> impl Future<Output = Result<StreamPosition, StoreError>> {
         let is_probe = matches!(request, PeerRequest::Probe(_));
         let accepted = match request {
-            PeerRequest::Probe(origin)
-            | PeerRequest::Batch(Batch { origin, .. })
-            | PeerRequest::ForwardedBatch { target: origin, .. }
-            | PeerRequest::ForwardedProbe { target: origin, .. }
+            PeerRequest::Probe(origin) | PeerRequest::Batch(Batch { origin, .. })
                 if !self.shards.list_peer_sites().any(|peer| peer == origin) =>
             {
                 Err(StoreError::InvalidRequest)
@@ -396,15 +342,9 @@ impl Replication {
                 let entry = leader.streams.get_log(batch.origin).waiting_batches.enqueue_batch();
                 let byte_count = get_uncompressed_size(&batch.items).unwrap_or(0);
                 if !entry.is_first() || self.intake.needs_permit(byte_count) {
-                    return Either::Left(Either::Left(self.accept_queued_batch(leader, batch, byte_count, entry)));
+                    return Either::Left(self.accept_queued_batch(leader, batch, byte_count, entry));
                 }
                 self.accept_batch(&leader, batch, None)
-            }
-            PeerRequest::ForwardedBatch { target, batch } => {
-                return Either::Left(Either::Right(self.forward_request(&leader, target, PeerRequest::Batch(batch))));
-            }
-            PeerRequest::ForwardedProbe { target, origin } => {
-                return Either::Left(Either::Right(self.forward_request(&leader, target, PeerRequest::Probe(origin))));
             }
             PeerRequest::Gossip { sender, reports } => {
                 self.receive_gossip(&leader, sender, reports).map(|()| Default::default())
@@ -417,21 +357,6 @@ impl Replication {
             }
             self.wait_for_batch(command).await.map(|()| position)
         })
-    }
-
-    /// Sends `request` before it returns, so that batches keep their order. The origin repeats it after a failure.
-    fn forward_request(
-        &self,
-        leader: &Leader,
-        target: SiteId,
-        request: PeerRequest,
-    ) -> LocalBoxFuture<'static, Result<StreamPosition, StoreError>> {
-        let timeout = self.extend_timeout(
-            target,
-            if matches!(request, PeerRequest::Probe(_)) { PROBE_TIMEOUT } else { BATCH_TIMEOUT },
-        );
-        let reply = self.shards.router.call_once(target, leader.shard, Service::Stream, &request, timeout);
-        Box::pin(async { reply.await.map_err(|_| StoreError::OutcomeUnknown) })
     }
 
     async fn accept_queued_batch(

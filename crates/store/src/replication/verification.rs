@@ -7,11 +7,10 @@
 //! holds for one history, so a topology replica copies it only once it has that log, and the other shards take it from the polls.
 //!
 //! While a process runs that has founded the site, a site with which no answering one has
-//! ever had contact is not waited for. Later it is, because a backup can be older than any contact. Nor is a site waited
-//! for that each shard has [suspended](super::suspension), if all sites that answer have verified their own histories.
+//! ever had contact is not waited for. Later it is, because a backup can be older than any contact.
 
 use std::cell::{Cell, RefCell};
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::future::pending;
 use std::mem;
 use std::pin::pin;
@@ -30,7 +29,6 @@ use serde::{Deserialize, Serialize};
 use super::Replication;
 use super::continuity::{Continuity, StreamPosition, check_continuity};
 use super::stream::PeerRequest;
-use super::suspension::Suspension;
 use crate::StoreError;
 use crate::shard::command::Command;
 use crate::shard::leader::Leader;
@@ -82,15 +80,11 @@ struct Reply {
     site_count: usize,
     /// Of the asking site, as that node knows it.
     map_version: u64,
-    /// Whether the site that has `position` knows that it has lost no history.
-    is_verified: bool,
-    suspension: Suspension,
 }
 
 #[derive(Default)]
 struct Evidence {
-    /// Each with the sites that need not answer as far as that peer is concerned.
-    checked_peers: BTreeMap<SiteId, Vec<SiteId>>,
+    checked_peers: BTreeSet<SiteId>,
     known_sites: BTreeSet<SiteId>,
     first_answer_at: Option<Duration>,
     is_layout_outdated: bool,
@@ -199,17 +193,9 @@ impl Replication {
             {
                 let (evidence, now) = (evidence.borrow(), leader.runtime.get_monotonic_time());
                 let mut missing =
-                    Vec::from_iter(peers.iter().copied().filter(|peer| !evidence.checked_peers.contains_key(peer)));
+                    Vec::from_iter(peers.iter().copied().filter(|peer| !evidence.checked_peers.contains(peer)));
                 let is_complete = missing.is_empty();
                 missing.retain(|peer| !evidence.is_new_site || evidence.known_sites.contains(peer));
-                let is_excluded = |peer: &SiteId| {
-                    !evidence.checked_peers.is_empty()
-                        && evidence.checked_peers.values().all(|excluded| excluded.contains(peer))
-                };
-                let has_only_excluded = !missing.is_empty() && missing.iter().all(is_excluded);
-                if has_only_excluded && !self.gossip.borrow().is_refused(self.shards.site) {
-                    missing.clear();
-                }
                 let has_timed_out = evidence.first_answer_at.is_some_and(|time| now >= time + ANSWER_TIMEOUT);
                 if is_complete || missing.is_empty() && has_timed_out {
                     return self.set_verified();
@@ -222,7 +208,7 @@ impl Replication {
         }
     }
 
-    /// Returns when each shard has all that the verified `peer` has of its log. `peers` can pass the requests on.
+    /// Returns when each shard has all that `peer` has of its log. `peers` can pass the requests on.
     async fn check_peer(self: &Rc<Self>, peer: SiteId, peers: &[SiteId], evidence: &RefCell<Evidence>) {
         let (router, site) = (&self.shards.router, self.shards.site);
         let try_shard = async |shard, receivers: &[SiteId]| {
@@ -232,10 +218,8 @@ impl Replication {
                 let reply = router.call_leader::<_, Reply>(receiver, shard, Service::History, request, timeout);
                 Box::pin(reply.inspect_err(move |_| self.measure_round_trip(receiver)))
             };
-            let (
-                Reply { is_confirmed: is_serving, position, known_sites, site_count, map_version, is_verified, .. },
-                _,
-            ) = select_ok(receivers.iter().map(ask_site)).await?;
+            let (Reply { is_confirmed: is_serving, position, known_sites, site_count, map_version }, _) =
+                select_ok(receivers.iter().map(ask_site)).await?;
             // The cluster file can have been restored too, and the site that it lacks cannot be asked.
             if site_count > router.layout.sites.len() {
                 if !mem::replace(&mut evidence.borrow_mut().is_layout_outdated, true) {
@@ -245,39 +229,27 @@ impl Replication {
             }
             // A site that awaits its import is no contact.
             if !is_serving && position.through == 0 {
-                return Ok(None);
+                return Ok(());
             }
             evidence.borrow_mut().known_sites.extend(known_sites.into_iter().chain([peer]));
             let request = Request::Compare { peer, position, map_version };
             let reply: Reply = router.call_leader(site, shard, Service::History, &request, CALL_TIMEOUT).await?;
-            let excluded_sites = reply.suspension.list_excluded_sites(self.shards.list_peer_sites(), peers);
-            // A witness that can have been restored too can have lost a marker.
-            if reply.is_confirmed { Ok(is_verified.then_some(excluded_sites)) } else { Err(StoreError::SiteRefused) }
+            if reply.is_confirmed { Ok(()) } else { Err(StoreError::SiteRefused) }
         };
         let check_shard = async |shard| {
             let (mut receivers, mut delay) = (&[peer][..], RETRY_DELAY);
-            loop {
-                if let Ok(excluded_sites) = self.abort_on_recovery(peer, try_shard(shard, receivers)).await {
-                    return excluded_sites;
-                }
+            while self.abort_on_recovery(peer, try_shard(shard, receivers)).await.is_err() {
                 router.runtime.sleep_with_jitter(delay).await;
                 (receivers, delay) = (peers, MAX_RETRY_DELAY.min(2 * delay));
             }
         };
-        loop {
-            let results = join_all(router.layout.list_shards().map(check_shard)).await;
-            let is_excluded =
-                |site: &SiteId| results.iter().all(|each| each.iter().flatten().any(|other| other == site));
-            evidence.borrow_mut().checked_peers.insert(peer, peers.iter().copied().filter(is_excluded).collect());
-            evidence.borrow_mut().first_answer_at.get_or_insert(router.runtime.get_monotonic_time());
-            if results.iter().all(Option::is_some) {
-                return;
-            }
-            router.runtime.sleep(ANSWER_TIMEOUT).await;
-        }
+        join_all(router.layout.list_shards().map(check_shard)).await;
+        let evidence = &mut *evidence.borrow_mut();
+        evidence.checked_peers.insert(peer);
+        evidence.first_answer_at.get_or_insert(router.runtime.get_monotonic_time());
     }
 
-    pub(crate) fn list_known_sites(&self, leader: &Leader) -> Vec<SiteId> {
+    fn list_known_sites(&self, leader: &Leader) -> Vec<SiteId> {
         self.shards.list_peer_sites().filter(|&peer| leader.streams.get_log(peer).available.get() > 0).collect()
     }
 
@@ -300,7 +272,6 @@ impl Replication {
             Request::Accept if shard == ShardId::TOPOLOGY => {
                 get_leader()?;
                 let is_accepted = !self.gossip.borrow().is_refused(site);
-                self.gossip.borrow_mut().waived_through = self.shards.router.clock.generate_timestamp();
                 is_accepted.then(|| self.set_verified()).is_some()
             }
             Request::GetPosition { origin, target } if target == site && is_peer(origin) => {
@@ -314,10 +285,8 @@ impl Replication {
             }
             Request::Compare { peer, position, map_version } if is_peer(peer) => {
                 let leader = get_leader()?;
-                let is_confirmed = self.compare_map(&leader, map_version).await.map_err(|_| RouteError::NoReply)?
-                    && self.compare_position(&leader, peer, position).await.map_err(|_| RouteError::NoReply)?;
-                let suspension = leader.streams.suspension.borrow().clone();
-                return Ok(Reply { is_confirmed, suspension, ..Reply::default() });
+                self.compare_map(&leader, map_version).await.map_err(|_| RouteError::NoReply)?
+                    && self.compare_position(&leader, peer, position).await.map_err(|_| RouteError::NoReply)?
             }
             _ => return Err(RouteError::Rejected),
         };
@@ -335,9 +304,7 @@ impl Replication {
         };
         let site_count = self.shards.router.layout.sites.len();
         let map_version = self.shards.router.membership.get_map(origin).version;
-        let (known_sites, directive) = (self.list_known_sites(&leader), leader.streams.directive.borrow());
-        let is_verified = directive.is_verified && !directive.is_refused;
-        Ok(Reply { is_confirmed, position, known_sites, site_count, map_version, is_verified, ..Reply::default() })
+        Ok(Reply { is_confirmed, position, known_sites: self.list_known_sites(&leader), site_count, map_version })
     }
 
     /// Returns false, and marks the topology shard as rolled back, if it has lost the map with `map_version`. Nothing orders two

@@ -1,4 +1,4 @@
-//! A transaction that a shard's leader runs on its own rows, for background work. It publishes no operation, and never waits
+//! A transaction that a shard's leader runs on its own rows, for background work. It publishes nothing, and never waits
 //! for a lock, so it cannot deadlock with a job or a call.
 
 use std::rc::Rc;
@@ -47,14 +47,8 @@ impl ShardTransaction<'_> {
 
     /// Fails without an effect if the locks have expired.
     pub async fn commit(self, writes: WriteBatch) -> Result<(), StoreError> {
-        self.commit_effects(|_| Effects { writes, ..Effects::default() }).await
-    }
-
-    /// `create_effects` gets the timestamp of the commit.
-    pub(crate) async fn commit_effects(self, create_effects: impl FnOnce(u64) -> Effects) -> Result<(), StoreError> {
-        let timestamp = self.leader.clock.generate_timestamp();
-        let branch = (self.leader.shard, self.token, create_effects(timestamp));
-        self.manager.commit_branches(self.id, timestamp, vec![branch]).await
+        let branch = (self.leader.shard, self.token, Effects { writes, ..Effects::default() });
+        self.manager.commit_branches(self.id, self.leader.clock.generate_timestamp(), vec![branch]).await
     }
 }
 

@@ -242,10 +242,6 @@ impl Poller {
         }
         directive.is_refused = gossip.is_refused(site);
         directive.is_verified = self.merges.replication.is_verified();
-        let known_sites = self.merges.replication.list_known_sites(&self.leader);
-        directive.contacts = gossip.describe_contacts(site, &known_sites, now, shards.options.suspension_delay);
-        gossip.awaited_witnesses = (self.leader.streams.suspension.borrow())
-            .list_awaited_witnesses(&directive.contacts, &gossip.get_position(site).silent_sites);
         (directive.merged, directive.retirements) = (merged, retirements);
         self.point_trackers.borrow().update_directive(directive, shards, &points, &gossip);
     }

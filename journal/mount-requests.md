@@ -49,7 +49,7 @@ Names under the alias of a moved directory were not cached, so a rename into one
 ## Changing directories
 
 The kernel's request for a permission check equals that of `stat`, so its reply needs exact times. Keeping only the owner and mode cached
-gains nothing. Answering with the current time for a directory that keeps changing was rejected: two `stat` calls would differ without a change.
+gains nothing, unless [the mount can tell the two apart](path-walks.md). Answering with the current time for a directory that keeps changing was rejected: two `stat` calls would differ without a change.
 
 Each row lacks one change. Two sites with three mounts each, 400 operations/s, per operation:
 

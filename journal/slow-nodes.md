@@ -27,7 +27,7 @@ The hard part is not to move a leader that is slow *because it leads*. That dela
   It was landed with only unit tests. At full size, 5 to 10 nodes of each site had 47 to 75% by that measure, or 10 to 40% of the wall time. The share rises with a node's load, so the verdict followed the leaderships.
   One site made 130 moves in 7 minutes, each of which aborted a merge and cost 2 to 3 s, and 12 nodes led two shards while 12 led none. `fsck` failed eight times in a row. The rule is removed.
 - **Thread time explains all delay that leading causes.** With 12 overloaded nodes on 4 cores, a leader also waits for a processor. Three nodes of one site became slow in turn within 41 s. Now no node is judged
-  while the others are over half busy, a site has few slow nodes at a time, and its backoff doubles with each verdict.
+  while the others are over half busy, a site has few slow nodes at a time, and its backoff doubles with each verdict. The same run then had no verdict.
 
 ## Results
 
@@ -40,6 +40,7 @@ With a debug build on 4 cores of a busy machine:
 
 ## What remains
 
+- A site whose nodes are over half busy judges no node, and the balancer forgets its verdicts when the topology leader changes.
 - During a catch-up most links carry large packets, so no node is judged.
 - A machine with much stolen time still slows each merge of its site.
 - File data still goes to a slow node. Reads are repeated elsewhere after 300 ms, and a write needs two of three.

@@ -69,6 +69,10 @@ an older change races a departure that a newer one had observed. The result is t
 In the last row, each merge compares nearly all stored departures again, because races pass on through random moves until they connect the whole tree. The
 cost is then linear for each merge, and so grows with the square of the number of merges. These runs had about five large ones.
 
+**That workload has no crossing moves, and hid a defect.** The report of an undone move is stored like a narrowing, so the next merge walked down from it, and
+through the whole tree. On 200 machines the search took 46% to 81% of a catch-up's time, although it compared nothing. The counter of that phase showed it. A report now counts as checked, and a
+catch-up of five sites on one machine starts no such walk. A real narrowing above directories that are moved at random still costs one.
+
 ## Moves that wait for the merge
 
 The merge locks the ancestors of each merged move against local moves and narrowings. In a catch-up under load, 172 of the 187 local calls that waited for a merge
@@ -82,7 +86,10 @@ were such moves. They waited for up to a second, and made flow control shrink th
 | Such a move gives the merge the locks of its new ancestors | Chosen: `namespace/src/passing_moves.rs` |
 
 A move still waits if the merge has logged its `Prepare` without one of those locks, since a new leader would not know of it. The test fails both without the handed
-locks and without the comparison of barriers.
+locks and without the comparison of barriers. In a small catch-up on busy cores, 3 to 5 moves a second passed, and 1 to 6 calls still waited; their locks were not examined.
+
+The other direction remains: the merge waits for the local moves in flight that hold a lock on one of those ancestors. At 30,000 calls a second on 200 machines, the search took 27% of the time,
+mostly in that wait, and beside step 1 of the data shards. That run had the defect above, so it locked more than it needed.
 
 ## The cost of filesets
 

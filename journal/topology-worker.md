@@ -83,6 +83,9 @@ On 200 machines, this shard took [11 µs for each directory operation](where-the
 By that count the serial time of step 0 falls from 11 µs to 3.1, and the search adds 1.2. The changes were not timed one by one. With 120,000 calls, side by side on a busy machine, the
 leader's event loop took 5.3 µs before and 2.9 after, and all its workers 22.7 and 11.5. Part of that is from larger cuts, and an earlier run of the old build gave 4.3 and 17.5.
 
+On 200 machines, the phases of step 0 then took 3.7 µs for each directory operation, in cuts of 19,000 at the site that had been cut off: 1.3 to load and apply, 1.1 to evaluate, 0.6 to route,
+and 0.7 to purge. That is one run.
+
 The ranges are ordinary computations of the job, so the simulator runs them too. Threads inside one computation would have saved two hand-offs, but need another pool.
 
 ## Unions

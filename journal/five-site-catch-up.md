@@ -23,7 +23,7 @@ So the first task was to find what keeps cuts small. Causal dependencies, the wi
 | Cause | Evidence | Change |
 |---|---|---|
 | Local calls that wait for the merge | On 32 cores, cuts fell from 390,000 calls to 45,000 and rose again, twice in one catch-up. Of 187 blocked calls in a smaller run, 172 were directory moves that waited for the search of [private directories](private-directories.md) | Such moves now pass. The size follows the share of blocked calls in proportion |
-| The budget of 250 ms below a lag of 4 s | On 37 shards, the median shard worked for 100 ms of a merge of 460, and the budget counts the slowest. At 30,000 calls a second, lag grew and calls were limited on half-idle machines | The budget grows by 250 ms for each 0.5 s of lag |
+| The budget of 250 ms below a lag of 4 s | On 37 shards, the median shard worked for 100 ms of a merge of 460, and the budget counts the slowest. At 30,000 calls a second, lag grew and calls were limited on half-idle machines | The budget grows by 250 ms for each 0.5 s of lag, up to twice the time for which a merge waits |
 | A checkpoint that was overdue for an instant | One such report by any shard halved the cut and paused for 500 ms | Only the state at the end of the merge counts |
 | The start | Two cuts are planned at a time, so the limit grew fourfold only with every second merge | It grows with each |
 | Maintenance | In a catch-up of 30 million on 40 machines, it took 100 to 490 ms after every second merge | At most a twentieth of the time |
@@ -46,6 +46,8 @@ The gains of these five were not separated.
 
 - **A limit for each origin.** After a heal, the streams arrive one by one, so a limit that suited one origin admitted four times as much. It had also remained from the
   previous backlog. With the faster growth, one cut had 1.1 million calls and kept its locks for 5 s. The origins now share the limit, and it falls when the backlog ends.
+- **A budget that grows with the lag alone.** Where merges hardly wait, larger cuts gain nothing, and the limit on local calls then reacts only once a second. In the test of sustained
+  overload, a site stayed 3 to 4 s behind, and `sync` exceeded its 4 s. The runs below had that rule.
 - **The priority of the workers** looked like the cause of the slowest shards on 40 machines. The scheduler's statistics show that on those nodes all threads waited about as long,
   whatever their priority. The nodes led two shards, or lost up to half of their time to the hypervisor.
 - **Deferred compaction gains little with medium cuts.** A checkpoint writes a file for each run and for each layer between two runs, so two checkpoints reach 16 files.

@@ -29,9 +29,13 @@ const NORMAL_LOG_TIME: Duration = Duration::from_millis(100);
 const CHECKPOINT_PAUSE: Duration = Duration::from_millis(500);
 /// So a catch-up continues even if local calls alone saturate the disks.
 const MAX_PAUSE: Duration = Duration::from_secs(1);
-/// The budgets grow by their normal size for each such span of one origin's operations that a merge leaves. So a cut adds less to the
-/// lag than the backlog does, and the waits for the slowest shard take a smaller share of it.
+/// Cuts are large while a merge leaves more than this span of one origin's operations. Under sustained overload, `backlog` keeps
+/// the span shorter, and a larger cut would add to the lag.
+const LARGE_BACKLOG_SPAN: Duration = Duration::from_secs(4);
+/// In a shorter backlog, the budgets grow by their normal size for each such span, but only if that spreads long waits over more
+/// operations: the time budget stays below its normal size plus [`WORK_PER_WAIT`] times the waits of a merge.
 const SPAN_PER_BUDGET: Duration = Duration::from_millis(500);
+const WORK_PER_WAIT: u32 = 2;
 /// The share of local calls that wait for a lock of a merge is about proportional to the size of its cut. Cuts grow beyond their
 /// normal size only while that is at most one in this many calls.
 const CALLS_PER_BLOCKED_CALL: f64 = 200.0;
@@ -95,13 +99,15 @@ impl FlowControl {
         *blocked_count = *blocked_count * CALL_COUNT_DECAY + sum(|each| each.blocked_count);
     }
 
-    fn compute_budget_factor(&self, cut: &Cut) -> usize {
+    fn compute_budget_factor(&self, cut: &Cut, wait_time: Duration) -> usize {
         let get_span = |(origin, mergeable): (_, u64)| mergeable.saturating_sub(cut.limits.get(origin));
         let span = Duration::from_nanos(cut.mergeable.iterate().map(get_span).max().unwrap_or(0));
         let (call_count, blocked_count) = self.call_counts;
         let allowed = if blocked_count < 1.0 { f64::MAX } else { call_count / blocked_count / CALLS_PER_BLOCKED_CALL };
         let max_factor = (allowed as usize).clamp(1, self.options.large_cut_factor);
-        (1 + span.div_duration_f64(SPAN_PER_BUDGET) as usize).min(max_factor)
+        let wait_factor = (WORK_PER_WAIT * wait_time).div_duration_f64(self.options.merge_time_budget);
+        let factor = 1 + span.div_duration_f64(SPAN_PER_BUDGET).min(wait_factor) as usize;
+        if span > LARGE_BACKLOG_SPAN { max_factor } else { factor.min(max_factor) }
     }
 
     /// The time for which the last merge leaves the disks to local calls.
@@ -112,7 +118,7 @@ impl FlowControl {
     /// Cuts are sized by the time that the shards work on them, by what they write, and by what that costs the disks. Round
     /// trips and waits for locks do not count, because a smaller cut would not shorten them.
     pub fn record_merge(&mut self, now: Duration, cut: &Cut, totals: JobTotals) {
-        let budget_factor = self.compute_budget_factor(cut);
+        let budget_factor = self.compute_budget_factor(cut, totals.wait_time);
         if budget_factor < self.sized_factor && self.cut_bytes > self.options.cut_bytes.0 {
             // Otherwise the next backlog would start with a large cut, whatever its operations cost by then.
             self.cut_bytes = (self.cut_bytes / self.sized_factor * budget_factor).max(self.options.cut_bytes.0);
@@ -189,8 +195,10 @@ mod tests {
 
     #[test]
     fn cuts_are_large_in_a_long_backlog_unless_local_calls_wait_for_them() {
-        for (span_milliseconds, blocked_per_factor, expected_kib) in
-            [(60_000, 0, 1000), (700, 0, 500), (300, 0, 250), (60_000, 10, 250), (60_000, 2, 500)]
+        let long_backlogs = [(60_000, 0, 0, 1000), (60_000, 0, 10, 250), (60_000, 0, 2, 500)];
+        let short_backlogs = [(3000, 0, 0, 250), (3000, 300, 0, 750), (700, 300, 0, 500), (300, 300, 0, 250)];
+        for (span_milliseconds, wait_milliseconds, blocked_per_factor, expected_kib) in
+            long_backlogs.into_iter().chain(short_backlogs)
         {
             let mut flow_control = FlowControl::new(&StoreOptions::default());
             let mergeable = VersionVector::from_iter([(SiteId(1), span_milliseconds * 1_000_000)]);
@@ -203,7 +211,11 @@ mod tests {
                 flow_control.record_merge(
                     Duration::from_secs(second),
                     &cut,
-                    JobTotals { work_time, ..JobTotals::default() },
+                    JobTotals {
+                        work_time,
+                        wait_time: Duration::from_millis(wait_milliseconds),
+                        ..JobTotals::default()
+                    },
                 );
             }
             assert_eq!(flow_control.get_cut_bytes() >> 10, expected_kib);

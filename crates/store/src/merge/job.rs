@@ -414,6 +414,8 @@ pub(crate) struct JobTotals {
     pub call_counts: CallCounts,
     /// The time of the steps, without waits for locks and messages. Each step counts on its slowest shard.
     pub work_time: Duration,
+    /// The rest of the merge's time.
+    pub wait_time: Duration,
     /// The logged size of the writes of the shard that has most.
     pub written_bytes: usize,
     /// The waits for the logs of the shards: for staged parts on the slowest one, and for the commit.

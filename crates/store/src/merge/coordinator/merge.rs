@@ -40,7 +40,9 @@ impl Coordinator {
             match result {
                 Ok(totals) => {
                     let is_checkpoint_overdue = self.poller.directive.borrow().is_checkpoint_overdue;
-                    self.flow_control.record_merge(self.get_time(), &cut, JobTotals { is_checkpoint_overdue, ..totals })
+                    let wait_time = (self.get_time() - start).saturating_sub(totals.work_time);
+                    let totals = JobTotals { is_checkpoint_overdue, wait_time, ..totals };
+                    self.flow_control.record_merge(self.get_time(), &cut, totals)
                 }
                 Err(_) => self.flow_control.record_failed_merge(&cut),
             }

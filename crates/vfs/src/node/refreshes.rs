@@ -15,6 +15,8 @@ use crate::state::pages::{ALL_PAGES, Activity};
 
 /// An update that takes longer beside a fill has reached the page of that fill.
 const BLOCKED_UPDATE_TIME: Duration = Duration::from_millis(50);
+/// A pause of the mount counts as one step of [`REFRESH_TIMEOUT`], because no control thread runs meanwhile.
+const TIMEOUT_STEP_COUNT: u32 = 8;
 /// What the kernel reports for an id that the user namespace of the mount does not map.
 const OVERFLOW_ID: u32 = 65534;
 
@@ -33,8 +35,12 @@ impl Node {
             node.clear_outdated_sizes().await;
             drop(sender);
         });
-        let refresh = run_until(receiver, self.wait_for_blocking_call());
-        if self.get_runtime().run_with_timeout(REFRESH_TIMEOUT, refresh).await.is_err() {
+        let timeout = async {
+            for _ in 0..TIMEOUT_STEP_COUNT {
+                self.get_runtime().sleep(REFRESH_TIMEOUT / TIMEOUT_STEP_COUNT).await;
+            }
+        };
+        if run_until(run_until(receiver, self.wait_for_blocking_call()), timeout).await.is_none() {
             self.retire_node();
         }
     }

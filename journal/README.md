@@ -114,6 +114,8 @@ describe the code as it was when they were written. [The manual](../README.md#do
 - [Speed of the file data path](data-path-speed.md)
 - [Compression of file data](compression.md)
 - [Creates beside large writes](upload-queue.md)
+- [File data on several threads and disks](parallel-data-path.md)
+- [Collection of file data at the firm's size](chunk-collection.md)
 - [Latency through a mount](mount-latency.md)
 - [The requests behind a call through a mount](mount-requests.md)
 - [Tools that write through a mount](writing-tools.md)

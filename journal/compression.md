@@ -40,6 +40,3 @@ In simulated clusters, 60 and 400 MiB of text cross links of 5 and 50 Mbit/s in 
 - The cost for incompressible data was not measured. The target is 5%.
 - The simulator's random runs write little compressible data. The tests of `chunks` cover power loss, corruption and full disks.
 - A full disk repairs a compressed record in place only if the same zstd produces the same length again.
-- A round of collection still scans all rows once for each 4 million chunks. A Bloom filter cannot simply replace the marks, because a sweep takes a marked page as proof that
-  all below it is marked.
-- A node still has one event loop and one directory for file data, and repairs at a fixed rate.

@@ -27,6 +27,8 @@ pub struct SnapshotChecker<'a> {
     scenario: &'a Scenario,
     /// The ids of the snapshots whose creation has succeeded.
     created_ids: RefCell<BTreeSet<u64>>,
+    /// Those that a site with full disks has refused. No site may have them.
+    refused_names: RefCell<BTreeSet<String>>,
     /// Those whose deletion has started, each with whether it has succeeded.
     deletions: RefCell<BTreeMap<u64, bool>>,
     /// The result of the first read, by site and id.
@@ -35,8 +37,8 @@ pub struct SnapshotChecker<'a> {
 
 impl<'a> SnapshotChecker<'a> {
     pub fn new(cluster: &'a SimulatedCluster, scenario: &'a Scenario) -> Self {
-        let (created_ids, deletions, trees) = Default::default();
-        Self { cluster, scenario, created_ids, deletions, trees }
+        let (created_ids, refused_names, deletions, trees) = Default::default();
+        Self { cluster, scenario, created_ids, refused_names, deletions, trees }
     }
 
     fn create_client(&self, site: SiteId) -> AdminClient {
@@ -65,7 +67,14 @@ impl<'a> SnapshotChecker<'a> {
     async fn run_step(&self, client: &AdminClient) -> Result<(), Error> {
         let (simulation, snapshots) = (&self.cluster.simulation, client.list_snapshots().await?);
         let snapshot = if snapshots.is_empty() || simulation.generate_bool(40) {
-            let snapshot = client.create_snapshot(&simulation.get_time().as_nanos().to_string(), None).await?;
+            let name = simulation.get_time().as_nanos().to_string();
+            let snapshot = match client.create_snapshot(&name, None).await {
+                Err(Error::Namespace(NamespaceError::MetadataDiskFull)) => {
+                    self.refused_names.borrow_mut().insert(name);
+                    return Ok(());
+                }
+                result => result?,
+            };
             self.created_ids.borrow_mut().insert(snapshot.definition.id);
             snapshot
         } else {
@@ -106,6 +115,7 @@ impl<'a> SnapshotChecker<'a> {
             );
             assert!(ids.iter().all(|id| deletions.get(id) != Some(&true)), "{site:?} has a deleted snapshot");
             for SnapshotStatus { snapshot, is_complete, .. } in statuses {
+                assert!(!self.refused_names.borrow().contains(&snapshot.definition.name), "{snapshot:?} was refused");
                 let tree = self.check_tree(&client, &snapshot).await.expect("the site is available");
                 let is_site_lost = self.scenario.site_change == Some(SiteChange::Loss);
                 assert!(is_complete || is_site_lost, "{snapshot:?} is incomplete at {site:?} after `sync`");

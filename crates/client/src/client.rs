@@ -37,7 +37,7 @@ pub struct Client {
     /// Set in the clone that sends an open.
     pub(crate) handle_ticket: Option<HandleTicket>,
     pub(crate) thread: ThreadId,
-    pub(crate) recalls_own_entries: bool,
+    pub(crate) recalls_own_changes: bool,
 }
 
 pub(crate) struct Shared {
@@ -88,7 +88,7 @@ impl Client {
             credentials,
             handle_ticket: None,
             thread: ThreadId::UNKNOWN,
-            recalls_own_entries: false,
+            recalls_own_changes: false,
         }
     }
 
@@ -102,9 +102,9 @@ impl Client {
         Self { thread, ..self.clone() }
     }
 
-    /// A clone whose changes of entries are passed to the [recall handler](Self::enable_cache), like those of other clients.
+    /// A clone whose changes are passed to the [recall handler](Self::enable_cache), like those of other clients.
     pub fn with_own_recalls(&self) -> Self {
-        Self { recalls_own_entries: true, ..self.clone() }
+        Self { recalls_own_changes: true, ..self.clone() }
     }
 
     /// Sets how long the calls of all clones wait for a quorum at their site. With [`crate::HARD_CALL_TIMEOUT`], they wait
@@ -161,9 +161,8 @@ impl Client {
             })?;
             self.start_effect()?;
         }
-        let recalls_own_cache = self.recalls_own_entries && !call.list_parents().is_empty();
         let mut call = PendingCall::new(self.credentials.clone(), call);
-        call.recalls_own_cache = recalls_own_cache;
+        call.recalls_own_cache = self.recalls_own_changes;
         call.set_handle_ticket(self.handle_ticket);
         call.max_timeout = timeout;
         let connection = &self.shared.connection;

@@ -130,3 +130,30 @@ fn a_name_that_was_absent_is_found_when_its_creation_returns() {
         assert!(is_found, "round {round}");
     }
 }
+
+/// Each round uses new names, because nodes do not lease what they have just recalled.
+#[test]
+fn restored_attributes_are_visible_in_the_same_mount_when_the_command_returns() {
+    let (_cluster, [mount, _]) = start_two_mounts();
+    let paths = Vec::from_iter((0..12).map(|round| mount.join(round.to_string())));
+    for (round, path) in paths.iter().enumerate() {
+        if round % 2 == 0 { fs::create_dir(path) } else { fs::write(path, "content") }.unwrap();
+        fs::set_permissions(path, Permissions::from_mode(0o700)).unwrap();
+    }
+    run_script(&mount, "pandofs snapshot create before");
+    for (round, path) in paths.iter().enumerate() {
+        fs::set_permissions(path, Permissions::from_mode(0o755)).unwrap();
+        let get_mode = || path.metadata().unwrap().mode() & 0o777;
+        assert!((0..50).all(|_| get_mode() == 0o755));
+        let is_stopped = AtomicBool::new(false);
+        let mode = thread::scope(|scope| {
+            // It renews the kernel's attributes until the change.
+            scope.spawn(|| (0..).take_while(|_| !is_stopped.load(Ordering::Relaxed)).for_each(|_: u64| _ = get_mode()));
+            run_script(&mount, &format!("pandofs snapshot restore {round} --from before"));
+            let mode = get_mode();
+            is_stopped.store(true, Ordering::Relaxed);
+            mode
+        });
+        assert_eq!(mode, 0o700, "round {round}");
+    }
+}

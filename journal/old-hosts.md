@@ -44,6 +44,25 @@ not close `/dev/fuse` while the thread waits for one of its own requests.
 The second cause had nothing to do with splices: a `rename` whose target was replaced during both attempts. The second attempt now finds an
 alias, which the kernel may mark as deleted, and so needs no expected inode. Directed tests reproduce both within seconds on the earlier build.
 
+## The mount's own FUSE decoder
+
+`crates/fuse/src/wire` has one layout for each message and ignores the kernel's protocol minor. It was compared with `linux/fuse.h` of 7.38
+and that file's list of changes since 7.27, which is Linux 4.18. Besides `INIT`, which `fuser` still handles, requests have grown only under flags
+that the mount does not set: `FUSE_SETXATTR_EXT` and `FUSE_SECURITY_CTX`. No mismatch was found.
+
+A release build ran under `scripts/test-old-kernel`, on a host with a load average of 50 to 100.
+
+| Kernel | Check | Result |
+|---|---|---|
+| 5.10.223 and 6.1.176 | `permissions`, `lookups` and `fsx`, each with `fsck` | Passed |
+| 6.1.176 | `pjdfstest` | Passed |
+| 5.10.223 | `experiments`, with `RACE_SECONDS=1` and so a timeout of 44 s | 39 of 42 passed. `copy_after_close`, `idle_watchers` and `sqlite` timed out. |
+| 5.10.223 | Those three, with the default timeout of 60 s | `copy_after_close` timed out again. A build from before the decoder had the same three results. |
+| 4.19 | None | The Debian mirror no longer has `buster`. |
+
+Negative dentries need Linux 6.2, so neither kernel had any. The [check of `/proc/TID/stack`](path-walks.md) is enabled on both, but nothing counted
+whether it recognizes their stacks.
+
 ## glibc 2.28
 
 | Option | Result |

@@ -57,6 +57,7 @@ Counts for `scripts/bench-reads`, which do not depend on the machine's load, exc
 
 A name gets a negative dentry only at its second miss, so the lookup before a create gets none. The control commands, such as `clone`, changed
 entries through the mount's client without telling its kernel. With negative dentries that hid a new clone, so their changes are now recalled.
+That includes attributes: the mount that ran `snapshot restore` showed the former mode until the kernel's timeout ended.
 
 ## Where the time goes now
 

@@ -32,6 +32,8 @@ a busy machine, and the load differed between them.
 
 A small site pays more on its data loops, which now scan their index twice. The large files shared a directory, so one shard had half of all chunks and ended last.
 
+The first rule for waiting counted the log of a cut-off site as about to be freed, so writes waited for the whole 2 minutes. Two cases timed out on that.
+
 ## What stands in the way
 
 - After any restart, every node probes its peers for all its chunks. With 20 million on each node that took about 3 minutes of CPU on each data loop, far more than the audit. It could

@@ -195,7 +195,8 @@ impl Collector {
             epoch,
             chunk_nodes: plan.chunk_nodes.clone(),
             has_evictable_chunks: usage.find_eviction_limit().is_some(),
-            has_temporary_references,
+            // While a site is silent, no log is trimmed and no deleted file is purged.
+            has_temporary_references: has_temporary_references && peer_leases.values().all(Option::is_some),
         };
         let replies =
             self.call_nodes(&mut plan, |incarnation| Request::Sweep { incarnation, order: order.clone() }).await;

@@ -178,3 +178,17 @@ and on 4 cores of a busy machine, with builds between abd64cba and e05fae8d. Dis
 The order of merges differs between runs, so this comparison is no proof. In 25 trees the new build admitted more readers, and in 11 of them a user who could not read
 the file where it was written. Nine of those were inspected, and each falls under a [limit of the rule](../docs/semantics.md#private-directories) or has a racing `chown`.
 Moves that 0.3.0 has made, and that are unmerged at the upgrade, get fewer restrictions in both builds: in 99 of 500 trees.
+
+## Fifth review
+
+A fifth model, which had written none of this code, read the remaining changes of tests after 90e86774. It ran none of them. These verdicts are model-reviewed.
+
+| Test and commit | Verdict | Evidence |
+|---|---|---|
+| `a_full_origin_keeps_the_version_that_sync_waits_for`, 54e14805 | As strict | The write on the full disk now waits for collection, where it failed. The old assertion remains, and a new one requires that the other site has the whole version before that write returns. |
+| `an_append_to_a_version_that_has_returned_from_another_site_waits_for_its_data`, 54e14805 | As strict | The stored 1 MiB is the write that now succeeds, and the comparison is still exact, so the large version must be gone. The later assertions are unchanged. |
+| The model of references in the tests of collection, 54e14805 | As strict | No assertion has changed. Several markers replace the several scans, which no longer exist. The race with writers and crashes keeps its 20 seeds on four nodes, and adds them on nine. |
+| The unit test of `ExpectedSpace`, 54e14805 | As strict, for a changed rule | The timeout, and the pass of compaction that started before the sweep, are still asserted. That a write fails at once if no snapshot holds data is no longer the rule. |
+| The tests of suspensions, 2a345fd2 | Accepted | They were removed with their rule. The ledger tests are again those of 90e86774, and `restart_beside_cut_off_site` is still an expected failure. |
+| `stolen_time_counts_against_the_median` and the test of reduced nodes, ac1f572c | Accepted | They were removed with their rule. The test of a slow node keeps both site sizes. It now also covers the topology shard, and allows one round only. |
+| `starved_node_keeps_leadership`, 14398d27 | Stricter than its first draft | It has the same load and limit, waits 10 s instead of 60 s, and needs both the latency and the node's name in `status`. |

@@ -272,3 +272,82 @@ began 2 s after the last fault and showed identical trees, but took 100 s at a l
 - Power loss, because a killed process keeps its unsynced writes. Full or corrupt disks, and permissions.
 - Snapshots, clones, tags and upgrades.
 - Five sites, separate machines, release builds, and runs of more than 4 minutes.
+
+## Version 0.4.0, after the speed work
+
+The log thread, adopted layers, staged writes, parallel topology steps, distributed collection, FUSE on the event loop and cached absent names came after
+the check above. A model that had written none of the code repeated it in two rounds, with release builds and disks on tmpfs. Round one used `e59684bc`, `1aed801a`,
+`2a345fd2` and `303da52e`. Round two used `6d7e4590` with the change of `1e94588d`. The Python checker got further workloads, a metadata load and mount options,
+and three small scripts were added. None of those is in the repository. Several clusters shared 4 cores, or one had 8, and the machine's load average was 20 to 174.
+
+**One wrong answer was found, and is fixed. No run lost a saved write or a version, broke causal order, understated the lag, showed an invalid tree or failed to converge.
+The time limits were missed on saturated cores, and met in one lighter run on 8 cores.**
+
+### Promises and cases
+
+The counts are those of both rounds, up to seed 50205. Names with hyphens are checks of `pandofs-history`.
+
+| Promise | What was recorded | Cases | Result |
+|---|---|---|---|
+| P1. A saved write stays, and a refused one has no effect | Each call and its outcome, and the final trees through new mounts with one node down | `durable-data` 13,219, `durable_data` 25,953, `durable_names` 28,843, `refusal-has-no-effect` 12,910, no write without a quorum 4,441 | Kept, except by an exiting mount |
+| P1. A refusal within 15 s, a failover within 2 s | The time of each system call | Refusals 22,588, `failover-time` 80 | **Missed** in 3 and in 37 cases |
+| Hard mounts | Namespace calls through outages of up to 32 s | 30,972, of which 34 took over 15 s | None failed |
+| Unmounting | `umount -l`, `umount -f`, `SIGTERM` and `SIGKILL` of soft and hard mounts, with no, one or two nodes down | 3 runs of 32 mounts | **One wrong answer** |
+| P2 and recovery points | `status` and `sync` against later reads. Twelve jobs that rewrite files in six ways over 10 Mbit/s, and then the loss and retirement of their site | `lag-upper-bound` 13,785, `lag_seconds` 4,502, `visible_after_sync` 1,002, 2 retirements after 1,399 saves | Kept |
+| P3. Causal order, and write order, also with `write_order=session` | Registers, flags, and absent names through two mounts | `causal-order` 15,871, `causal_order` 15,903, write order 5,006, `cached-causal-order` 10,196, absent names 16,179 | Kept |
+| P4. Convergence | Final walks, and the digests of `fsck` | `identical-trees` 42, equal digests 9 | Kept. The slowest equal walk began 16.1 s after the heal. One of five sites began after 1.3 s, and ended after 30.3 s. |
+| P5. Valid trees | Walks and `fsck` during the faults | `valid-walks` 2,133, `fsck` of one site 456 | Kept |
+| P6. Suffixes | The final names | `conflict-suffixes` 538, `conflict_suffix` 2,328 | Kept; two false reports |
+| P7. No lost versions | Racing appends, overwrites and deletes | Versions 1,135, edits against deletes 1,369, open files against deletes 3,195 | Kept |
+| P8. No call waits for another site | The time of each call in a partition | `partition-latency` 49,793 | **Missed** in 127 cases |
+| P9 and open files | Appends, locks, mappings and racing names of two mounts | `close-to-open` 27,620, `linearizable_mutations` 18,955, `held_append_once` 11,130, `range_counter` 6,119, `mapped_stores_kept` 4,397 | Kept; four false reports |
+| Collection frees no live data | Kept, cloned, copied and unlinked open files, beside deleted ones | 2,034 reads. The nodes freed about 900 MiB in two runs. | Kept |
+| A snapshot keeps its content, at every site | A file that is overwritten after each snapshot | 2,292 reads | Kept |
+| Filesets: one writer, and no save fails for a quota | One log through 36 handovers, and writes against a quota | 12,958 and 3,588 | Kept |
+
+### Runs
+
+| Round | Seed | Sites | Seconds | Load and options | Faults inside a site | Reports |
+|---|---|---|---|---|---|---|
+| 1 | 50101 | 2 | 130 | `bench metadata --rate 700`, snapshots, filesets | 15 | None |
+| 1 | 50102 | 3 | 150, and 60 | `pandofs-history` | 23, and 9 | Time limits |
+| 1 | 50103 | 2 | 150 | `hard`, `write_order=session` | 21 | 2 of `lock_counter` |
+| 1 | 50104 | 2 | 200 | Collection on five nodes, with added and removed ones | 21 | None |
+| 1 | 50105 | 3 | 175 | `--rate 2500 --shared-paths` on three shards, partitions of 35 s | 15 | None |
+| 1 | 50106 | 3 | 130 | Cut links, killed and paused mounts | 23 | 2 of `lock_counter` |
+| 1 | 50107 | 3 | 120 | `pandofs-history` | 20 | Time limits |
+| 2 | 50201 | 5 | 300 | `pandofs-history` on 8 cores | 68 | Time limits, 2 of `conflict-suffixes` |
+| 2 | 50202 | 3 | 150 | As 50105, with `--rate 1500` | 23 | None |
+| 2 | 50203 | 2 | 130 | As 50103 | 15 | None |
+| 2 | 50204 | 2 | 170 | As 50104, with quotas and absent names | 17 | None |
+| 2 | 50205 | 3 | 110 | As 50106 | 12 | 3 of `refusal_time` |
+| 2 | 50206 | 3 | 110 | `pandofs-history --interval-ms 400` on 8 cores | 17 | None |
+| 2 | 50207 | 2 | 65 | Snapshots, clones and filesets, on `1e94588d`, after `38d84bd9` had changed their recalls | 11 | None |
+
+The benchmark verified its 1.6 million successful calls, and the nodes' counters show that merges installed runs and adopted layers. `scripts/test-posix` passed in both rounds.
+So did fsx on hard mounts with `write_order=session`, with 32,000 and 48,000 operations, beside killed and paused nodes. In round two that included losses of the quorum.
+
+The checks can fail. Of 63 rules of the Python checker, 62 detected their corruption of a record. `lag_bytes` missed a lag that was divided by 5, and detected one that was divided by 100, so its bound is
+weak. Each added rule detected its corruption, except those of the unmount script, which were not tampered with. Five corruptions of a record of `pandofs-history` failed 20 of its 32 safety
+checks. A lag of 0 would have failed both retirements.
+
+### Violations and verdicts
+
+| Observation | Verdict |
+|---|---|
+| A mount got `SIGTERM` while its calls waited for paused nodes. They failed with `EIO`, and then took effect, 6 of 6. | **A wrong answer**, also at `90e86774`. Since `81c06a1d` they fail with `ETIMEDOUT`. The repeated runs pass, and `terminated_mount_denies_effect` covers it. |
+| `pandofs-history` missed `failover-time`, `partition-latency` and `lease-delay`. Writes took up to 14.4 s on 4 shared cores, and 5.3 s with five sites on 8 saturated cores. | **Open, and not traced.** With seed 50102, `90e86774` missed all three too, with up to 9.4 s, so these runs show no regression. Some slow commits coincide with slow opens of the same file on the other mount. Seed 50206 met all limits, with three sites and half the load on 8 cores: its longest write with a node down took 0.82 s. |
+| Seed 50202: a node was wiped while its site merged a backlog. Calls there succeeded only after up to 26.6 s, and writes after 22.7 s. Seed 50105 had 20.8 s. | **Open, and not traced.** The log shows merges whose commit had an unknown outcome, and later ones that waited too long for a lock. Nine nodes shared 4 saturated cores. |
+| Seed 50205: three calls failed with `EIO` after 15.5 to 16.9 s. | **Open.** They began during one outage, 3 to 5 s before the next, and failed 12 s into that. They had no effect. |
+| Seed 50201: two conflict copies have the ID of no file in the final tree, and a third site's appends are gone. | The documented limit of the check. An `unlink` of 0.8 s overlapped all appends, so it can have seen and removed the winning version. |
+| Seeds 50103 and 50106: a lock holder was paused for 22 s, lost its lock, and then read the current counter. | The checker's fault of seed 40408. Ordered by the time of that read, both records pass. |
+| A mount exited after `SIGTERM` without its last `write`, whose `fsync` failed. | The script's rule was stricter than P1: the bytes were not saved. |
+| A leader that resumed from a pause logged that "the entries of inode N are inconsistent with its record". | It had been deposed, and stepped down 77 ms later. No client got that error, and `fsck` was clean. |
+
+### Not checked
+
+- The time limits on a machine with spare processors and five sites, separate machines, and runs of more than 5 minutes.
+- Power loss, full or corrupt disks, several chunk disks, and so the wait of a write for collection.
+- Permissions, tags, scheduled snapshots, `snapshot restore` and upgrades.
+- That `write_order=session` orders two sessions that share a file. Each client had its own session.
+- Backlogs of more than about 250,000 calls, and a restart beside a site that stays cut off.

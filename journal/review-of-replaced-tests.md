@@ -192,3 +192,4 @@ A fifth model, which had written none of this code, read the remaining changes o
 | The tests of suspensions, 2a345fd2 | Accepted | They were removed with their rule. The ledger tests are again those of 90e86774, and `restart_beside_cut_off_site` is still an expected failure. |
 | `stolen_time_counts_against_the_median` and the test of reduced nodes, ac1f572c | Accepted | They were removed with their rule. The test of a slow node keeps both site sizes. It now also covers the topology shard, and allows one round only. |
 | `starved_node_keeps_leadership`, 14398d27 | Stricter than its first draft | It has the same load and limit, waits 10 s instead of 60 s, and needs both the latency and the node's name in `status`. |
+| The simulator's check of named snapshots, 9d095d4d | Accepted | It panicked on a documented refusal. Only `MetadataDiskFull` from a creation is now allowed, and no site may then have that snapshot. As in the other workloads, nothing checks that a disk was really full. |

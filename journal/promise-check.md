@@ -278,10 +278,10 @@ began 2 s after the last fault and showed identical trees, but took 100 s at a l
 The log thread, adopted layers, staged writes, parallel topology steps, distributed collection, FUSE on the event loop and cached absent names came after
 the check above. A model that had written none of the code repeated it in two rounds, with release builds and disks on tmpfs. Round one used `e59684bc`, `1aed801a`,
 `2a345fd2` and `303da52e`. Round two used `6d7e4590` with the change of `1e94588d`. The Python checker got further workloads, a metadata load and mount options,
-and three small scripts were added. None of those is in the repository. Several clusters shared 4 cores, or one had 8, and the machine's load average was 20 to 174.
+and three small scripts were added. None of those is in the repository. Several clusters shared 4 cores, or one had 8 or 12, and the machine's load average was 14 to 174.
 
 **One wrong answer was found, and is fixed. No run lost a saved write or a version, broke causal order, understated the lag, showed an invalid tree or failed to converge.
-The time limits were missed on saturated cores, and met in one lighter run on 8 cores.**
+The time limits were missed on saturated cores, and met with spare ones.**
 
 ### Promises and cases
 
@@ -323,8 +323,9 @@ The counts are those of both rounds, up to seed 50205. Names with hyphens are ch
 | 2 | 50205 | 3 | 110 | As 50106 | 12 | 3 of `refusal_time` |
 | 2 | 50206 | 3 | 110 | `pandofs-history --interval-ms 400` on 8 cores | 17 | None |
 | 2 | 50207 | 2 | 65 | Snapshots, clones and filesets, on `1e94588d`, after `38d84bd9` had changed their recalls | 11 | None |
+| 2 | 50202 | 3 | 150 | Again, on `1e94588d` and 12 cores | 37 | None |
 
-The benchmark verified its 1.6 million successful calls, and the nodes' counters show that merges installed runs and adopted layers. `scripts/test-posix` passed in both rounds.
+The benchmark verified its 2.3 million successful calls, and the nodes' counters show that merges installed runs and adopted layers. `scripts/test-posix` passed in both rounds.
 So did fsx on hard mounts with `write_order=session`, with 32,000 and 48,000 operations, beside killed and paused nodes. In round two that included losses of the quorum.
 
 The checks can fail. Of 63 rules of the Python checker, 62 detected their corruption of a record. `lag_bytes` missed a lag that was divided by 5, and detected one that was divided by 100, so its bound is
@@ -337,7 +338,7 @@ checks. A lag of 0 would have failed both retirements.
 |---|---|
 | A mount got `SIGTERM` while its calls waited for paused nodes. They failed with `EIO`, and then took effect, 6 of 6. | **A wrong answer**, also at `90e86774`. Since `81c06a1d` they fail with `ETIMEDOUT`. The repeated runs pass, and `terminated_mount_denies_effect` covers it. |
 | `pandofs-history` missed `failover-time`, `partition-latency` and `lease-delay`. Writes took up to 14.4 s on 4 shared cores, and 5.3 s with five sites on 8 saturated cores. | **Open, and not traced.** With seed 50102, `90e86774` missed all three too, with up to 9.4 s, so these runs show no regression. Some slow commits coincide with slow opens of the same file on the other mount. Seed 50206 met all limits, with three sites and half the load on 8 cores: its longest write with a node down took 0.82 s. |
-| Seed 50202: a node was wiped while its site merged a backlog. Calls there succeeded only after up to 26.6 s, and writes after 22.7 s. Seed 50105 had 20.8 s. | **Open, and not traced.** The log shows merges whose commit had an unknown outcome, and later ones that waited too long for a lock. Nine nodes shared 4 saturated cores. |
+| Seed 50202: a node was wiped while its site merged a backlog. Calls there succeeded only after up to 26.6 s, and writes after 22.7 s. Seed 50105 had 20.8 s. | **Open, and not traced.** The log shows merges whose commit had an unknown outcome, and later ones that waited too long for a lock. Nine nodes shared 4 saturated cores. On 12 cores, the longest write of that seed with one node down took 1.0 s, and the first equal walk began 17.6 s after the heal. |
 | Seed 50205: three calls failed with `EIO` after 15.5 to 16.9 s. | **Open.** They began during one outage, 3 to 5 s before the next, and failed 12 s into that. They had no effect. |
 | Seed 50201: two conflict copies have the ID of no file in the final tree, and a third site's appends are gone. | The documented limit of the check. An `unlink` of 0.8 s overlapped all appends, so it can have seen and removed the winning version. |
 | Seeds 50103 and 50106: a lock holder was paused for 22 s, lost its lock, and then read the current counter. | The checker's fault of seed 40408. Ordered by the time of that read, both records pass. |

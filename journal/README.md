@@ -99,7 +99,6 @@ describe the code as it was when they were written. [The manual](../README.md#do
 - [Merge speed](merge-speed.md)
 - [Overlapping the stages of a merge](merge-pipeline.md)
 - [Large cuts: lock sets, sorted runs and the worker pool](large-cuts.md)
-- [Catch-up is slower than in 0.3.0](catch-up-regression.md)
 - [The catch-up of five sites](five-site-catch-up.md)
 - [Catch-up became slower than in 0.3.0](catch-up-regression.md)
 - [The topology shard](topology-shard.md)

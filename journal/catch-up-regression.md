@@ -73,6 +73,19 @@ cost is then linear for each merge, and so grows with the square of the number o
 through the whole tree. On 200 machines the search took 46% to 81% of a catch-up's time, although it compared nothing. The counter of that phase showed it. A report now counts as checked, and a
 catch-up of five sites on one machine starts no such walk. A real narrowing above directories that are moved at random still costs one.
 
+## Outcome
+
+The regression of convergence is fixed, by `1b7d5997` (the cache and exposing departures) and `d1184d08` (no walk for a report). The command above ran three times
+for each version, alternately on one idle machine. These figures also include the changes of [the catch-up of five sites](five-site-catch-up.md).
+
+| Commit | Convergence, s | Local p99, ms | CPU for each operation, µs | The whole command, s |
+|---|---|---|---|---|
+| 0.3.0 | 7.7, 6.7, 6.6 | 282, 200, 165 | 106, 90, 86 | 49, 48, 46 |
+| `6d7e4590` | 5.8, 4.6, 4.7 | 154, 76, 106 | 93, 70, 72 | 68, 65, 64 |
+
+**The rest of the command takes about 20 s longer than in 0.3.0.** Its setup, queueing, final sync and `fsck` were not timed separately, so the cause is open.
+One run with a backlog of 10 million was stopped after 270 s for the whole command, in an unknown phase. That timeout may simply have been too short.
+
 ## Moves that wait for the merge
 
 The merge locks the ancestors of each merged move against local moves and narrowings. In a catch-up under load, 172 of the 187 local calls that waited for a merge

@@ -82,3 +82,59 @@ Two changes failed at this size.
   machine had a tenth of the moves.
 - **Stolen time does not identify a slow machine.** It rises with a machine's load, so the verdict followed the leaderships. Up to ten nodes of a site counted as slow, one site
   moved 129 leaderships in seven minutes, and about ten nodes ended with two. Each move aborted the running merge, and ended the snapshot that `fsck` was reading.
+
+## The third run
+
+Commit `45c465de` has neither failure. Its remaining walks came from a defect: each undone crossing move counted as a new barrier. It also lets local moves pass a merge, and
+writes the log on a thread of its own. **A request for the full size was refused, and this run has 30 machines for each site**, with 27 data shards, and eight machines make the calls. Its figures
+are therefore not those of the full size, and the gains cannot be told apart from each other or from the change of machines.
+
+| | Peak load | Backlog of 30 million |
+|---|---|---|
+| **Result** | 29,900 of 30,000 calls a second, for 15 s, verified | 51.8 s, verified |
+| **Limit** | About 40,000, with today's cost of a call | About 4 s; 14 s with today's cost of an operation |
+| Local call, typical / slowest 1% | 34 / 308 ms | 9.4 / 102 ms |
+| Visibility, slowest 1% | 3.7 s | |
+| **Phases: half / 90% / last of the nodes** | | At the site that was cut off |
+| Receiving the backlog | | 8 / 10 / 12 s |
+| Merging the backlog | | 49 / 49 / 49 s |
+| Steps of one merge, on the data shards | 132 / 299 / 499 ms | 189 / 356 / 570 ms |
+| Steps of one merge, on the topology shard | 285 ms, of which 178 wait for locks | 318 ms, of which 52 wait for locks |
+| Commit of one merge | 71 ms | 38 ms |
+| One whole merge | 574 ms, for 74,000 operations | 651 ms for 378,000, and 95 between two |
+| **The median data node's two cores** | | |
+| Computing in the node process | 31% | 28% |
+| Sending: the kernel and the tunnel | 39% | 32% |
+| Withheld by the hypervisor (worst node) | 7% (48%) | 4% (29%) |
+| Idle, waiting for the other shards | 22% | 36% |
+| Its disk is busy | 12% | 12% |
+| **The topology leader's eight cores**: computing / idle | 13% / 63% | 20% / 72% |
+| **The slowest data node against the median**: step time; operations | 1.8 to 4.1; 1.0 to 2.4 | 2.1; 1.0 |
+
+The limits are counted as for the first run. The data nodes computed for 750 core-seconds, which is 14 s on their 54 cores.
+
+### The peak does not last
+
+The step of 15 s was too kind. Two further runs offered 30,000 calls a second for 45 s, each on a new cluster on the same machines. Both were verified.
+
+| | Completed at the slowest site | Local call, typical / slowest 1% | Visibility | Failed calls |
+|---|---|---|---|---|
+| The default tree, without a fault | 27,300 a second | 399 ms / 9.5 s | 15.5 s | 1 timeout in 6.4 million |
+| 20,000 directories; a topology leader is killed at 11 s, and another site's data leader at 28 s, each for 8 s | 25,300 a second | 602 ms / 6.4 s | 8.3 s | None in 6.3 million |
+
+The latencies include the time that calls queue at the clients. In the first run, some site completed almost nothing in seconds 2, 3 and 7. In the second, the rate had fallen before the
+first kill, so it does not show the cost of a failover. Neither run's counters were kept, and the causes are not known.
+
+## What stands in the way
+
+The highest rate is within twice its limit, but 30,000 calls a second overload the sites. The catch-up takes over ten times its limit.
+
+1. **A merge waits for its slowest shard, and a site runs one merge at a time.** The last shard answers after three to four times the median's time, so the median node works on steps for a fifth of
+   the catch-up. The slowest node of the site that was cut off had the median's work, on a machine of which 22% was withheld. The next ones had 1.5 times the operations. At three other sites, the slowest had twice the
+   operations, which suggests that a leadership had moved. Several merges in flight would hide all of that, and are not built.
+2. **The topology shard is next.** It needs 5.5 µs for each directory operation, half of what it did, which is 19 s for this backlog. The search for moves out of private directories is the largest of its
+   phases, with 140 of 360 ms in each second. That figure includes waits for locks.
+3. **Visibility at the peak is several merges long**, and the topology shard spends 31% of a merge waiting for the locks of local moves. Late locking is not built.
+4. **Sending costs more than computing** on these machines, at four socket writes for each call. Part of that is the test bed's tunnel, which was not measured apart.
+
+Not run at this size: `--shared-paths`, failovers below the highest rate, mounts, file data, and loads longer than the three minutes that queue the backlog.

@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
 """Two sites run PANDOFS. Their nodes are restarted one at a time with PANDOFS_NEXT, which also speaks the next protocol version,
-while the old mounts write. Build it with `cargo build -p pandofs -p pandofs-runtime-host --features pandofs-runtime-host/next-protocol`.
+while the old mounts write. PANDOFS is the previous release, and PANDOFS_NEXT the present build.
 Right outcome: no call fails, the sites exchange their writes after each restart, and a new mount works beside old nodes."""
 
 import os

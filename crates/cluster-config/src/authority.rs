@@ -13,13 +13,13 @@ use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, SystemTime};
 
-use pandofs_transport::Role;
+use pandofs_transport::{NEWEST_PROTOCOL_VERSION, Role};
 use rcgen::{
     BasicConstraints, CertificateParams, CertificateRevocationListParams, DnType, ExtendedKeyUsagePurpose, IsCa,
     Issuer, KeyIdMethod, KeyPair, KeyUsagePurpose, RevokedCertParams, SanType,
 };
 
-use crate::certificate::CLUSTER_NAME_SUFFIX;
+use crate::certificate::{CLUSTER_NAME_SUFFIX, PROTOCOL_NAME_SUFFIX};
 use crate::directory::{AUTHORITY_NAME, CERTIFICATE_DIRECTORY_NAME};
 use crate::files::{PRIVATE_MODE, PUBLIC_MODE, attach_path, load_pem, replace_file};
 use crate::validation::is_valid_machine_name;
@@ -68,9 +68,11 @@ impl<'a> Authority<'a> {
         inherited_cluster_id: Option<&str>,
     ) -> Result<Self, ClusterError> {
         let (key, mut parameters) = (KeyPair::generate()?, create_authority_parameters());
-        if let Some(id) = inherited_cluster_id {
-            parameters.subject_alt_names.push(SanType::DnsName(format!("{id}{CLUSTER_NAME_SUFFIX}").try_into()?));
-        }
+        let name = match inherited_cluster_id {
+            Some(id) => format!("{id}{CLUSTER_NAME_SUFFIX}"),
+            None => format!("{NEWEST_PROTOCOL_VERSION}{PROTOCOL_NAME_SUFFIX}"),
+        };
+        parameters.subject_alt_names.push(SanType::DnsName(name.try_into()?));
         write_pair(cluster, AUTHORITY_NAME, &parameters.self_signed(&key)?, &key)?;
         Self::load(cluster)
     }

@@ -18,6 +18,8 @@ use crate::files::load_pem;
 pub const EXPIRY_WARNING_PERIOD: Duration = Duration::from_hours(30 * 24);
 /// Follows the cluster id in the DNS name of an authority that has replaced another.
 pub(crate) const CLUSTER_NAME_SUFFIX: &str = ".cluster.pandofs.invalid";
+/// Follows the protocol version of the founding release in the DNS name of a cluster's first authority, from version 5 on.
+pub(crate) const PROTOCOL_NAME_SUFFIX: &str = ".protocol.pandofs.invalid";
 
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Serial(pub(crate) BigUint);
@@ -84,6 +86,12 @@ fn find_dns_name<'a>(certificate: &'a X509Certificate) -> Option<&'a str> {
 pub(crate) fn parse_inherited_cluster_id(authority: &[u8]) -> Option<String> {
     let (_, parsed) = parse_x509_certificate(authority).ok()?;
     Some(find_dns_name(&parsed)?.strip_suffix(CLUSTER_NAME_SUFFIX)?.into())
+}
+
+/// The protocol version of the release that has created the cluster, if `authority` states it.
+pub(crate) fn parse_founding_protocol_version(authority: &[u8]) -> Option<u16> {
+    let (_, parsed) = parse_x509_certificate(authority).ok()?;
+    find_dns_name(&parsed)?.strip_suffix(PROTOCOL_NAME_SUFFIX)?.parse().ok()
 }
 
 /// The DNS name in the certificate that grants `role`. It is never resolved.

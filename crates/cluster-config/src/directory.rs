@@ -16,10 +16,10 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::SystemTime;
 
-use pandofs_transport::{Layout, NodeId, Role, SiteId};
+use pandofs_transport::{Layout, NEWEST_PROTOCOL_VERSION, NodeId, ProtocolGate, Role, SiteId};
 use rustls::pki_types::CertificateDer;
 
-use crate::certificate::parse_inherited_cluster_id;
+use crate::certificate::{parse_founding_protocol_version, parse_inherited_cluster_id};
 use crate::files::{PUBLIC_MODE, attach_path, load_pem, replace_file};
 use crate::{Authority, ClusterConfig, ClusterError, CredentialFiles, NodeConfig, Revocations, SiteConfig};
 
@@ -34,6 +34,7 @@ pub struct ClusterDirectory {
     config: ClusterConfig,
     layout: Layout,
     revocations: Revocations,
+    protocol_gate: ProtocolGate,
     /// From [`Self::load_exclusive`]. The last clone releases it.
     lock: Option<Arc<fs::File>>,
 }
@@ -218,12 +219,32 @@ impl ClusterDirectory {
         &self.revocations
     }
 
+    /// All clones of this directory share it. It is open from the start in a cluster that was created with the newest version.
+    pub fn load_protocol_gate(&self) -> Result<ProtocolGate, ClusterError> {
+        if parse_founding_protocol_version(&self.load_authority_certificate()?) >= Some(NEWEST_PROTOCOL_VERSION) {
+            self.protocol_gate.open();
+        }
+        Ok(self.protocol_gate.clone())
+    }
+
     fn new(path: &Path, config: ClusterConfig) -> Self {
-        Self { path: path.into(), layout: config.to_layout(), config, revocations: Revocations::default(), lock: None }
+        Self {
+            path: path.into(),
+            layout: config.to_layout(),
+            config,
+            revocations: Revocations::default(),
+            protocol_gate: ProtocolGate::default(),
+            lock: None,
+        }
     }
 
     fn with_config(&self, config: ClusterConfig) -> Self {
-        Self { revocations: self.revocations.clone(), lock: self.lock.clone(), ..Self::new(&self.path, config) }
+        Self {
+            revocations: self.revocations.clone(),
+            protocol_gate: self.protocol_gate.clone(),
+            lock: self.lock.clone(),
+            ..Self::new(&self.path, config)
+        }
     }
 
     pub(crate) fn get_file_stem(&self, role: Role) -> String {

@@ -8,6 +8,9 @@
 //! greeting, the acceptor sends its own list if that is longer, also to a dialer that it refuses as revoked.
 //! The dialer sends no request before it is accepted, so a failed handshake implies that nothing was executed.
 //!
+//! Once the [`ProtocolGate`] is open, nodes of the previous version are refused, and its clients are still served. A node then
+//! announces only the newest version as a dialer, and to each dialer that speaks it. That opens the gate of the other end.
+//!
 //! The layouts may differ in their last added sites, so that processes can be restarted one at a time when a site is
 //! added. A node of a site that the acceptor does not know is refused.
 
@@ -17,7 +20,7 @@ use std::sync::Arc;
 
 use pandofs_cluster_config::{ClusterDirectory, RevocationList, Revocations, get_certificate_name};
 use pandofs_runtime::codec::{decode, encode};
-use pandofs_transport::{Layout, LoopAddress, Role};
+use pandofs_transport::{Layout, LoopAddress, NEWEST_PROTOCOL_VERSION, ProtocolGate, Role};
 use rustls::client::{Resumption, verify_server_name};
 use rustls::crypto::{CryptoProvider, aws_lc_rs};
 use rustls::pki_types::{CertificateDer, ServerName};
@@ -35,8 +38,8 @@ use crate::peer_certificate::PeerCertificate;
 use crate::reloading_key::ReloadingKey;
 use crate::socket::Socket;
 
-/// A version covers the frames and the messages of all services. `docs/formats.md` has the rules for a new one.
-const PROTOCOL_VERSIONS: RangeInclusive<u16> = 4..=if cfg!(feature = "next-protocol") { 5 } else { 4 };
+const PROTOCOL_VERSIONS: RangeInclusive<u16> = NEWEST_PROTOCOL_VERSION - 1..=NEWEST_PROTOCOL_VERSION;
+const UPGRADED_VERSIONS: RangeInclusive<u16> = NEWEST_PROTOCOL_VERSION..=NEWEST_PROTOCOL_VERSION;
 /// The greetings of earlier versions name only one.
 const FIRST_RANGE_VERSION: u16 = 4;
 
@@ -48,6 +51,7 @@ type DialerGreeting = (Role, Vec<LayoutHash>, u8, usize, bool);
 pub(crate) struct Handshaker {
     role: Role,
     pub key: Arc<ReloadingKey>,
+    pub protocol_gate: ProtocolGate,
     revocations: Revocations,
     authority: CertificateDer<'static>,
     layout_hashes: Vec<LayoutHash>,
@@ -83,6 +87,7 @@ impl Handshaker {
         Ok(Self {
             role,
             key,
+            protocol_gate: cluster.load_protocol_gate()?,
             revocations: cluster.get_revocations().clone(),
             authority,
             layout_hashes,
@@ -104,8 +109,11 @@ impl Handshaker {
         let mut stream = self.connector.connect(get_server_name(Role::Node(node)), socket).await?.into();
         self.get_peer_certificate(&stream).check_revocation()?;
         let revoked_count = self.revocations.get_list().get_serials().len();
-        write_greeting(&mut stream, &(self.role, &self.layout_hashes, loop_index, revoked_count, is_bulk), &[]).await?;
-        let (refusal, list_bytes) = read_greeting::<(Option<String>, u32)>(&mut stream).await?;
+        let versions = if self.protocol_gate.is_open() { UPGRADED_VERSIONS } else { PROTOCOL_VERSIONS };
+        let greeting = (self.role, &self.layout_hashes, loop_index, revoked_count, is_bulk);
+        write_greeting(&mut stream, versions.clone(), &greeting, &[]).await?;
+        let (peer_versions, (refusal, list_bytes)) =
+            read_greeting::<(Option<String>, u32)>(&mut stream, versions).await?;
         let mut der = Vec::new();
         (&mut stream).take(list_bytes.into()).read_to_end(&mut der).await?;
         let list =
@@ -113,7 +121,10 @@ impl Handshaker {
         self.revocations.adopt_list(list.into());
         self.get_peer_certificate(&stream).check_revocation()?;
         match refusal {
-            None => Ok(stream),
+            None => {
+                self.adopt_node_versions(&peer_versions);
+                Ok(stream)
+            }
             Some(reason) => Err(create_protocol_error(format!("the node refused the connection: {reason:?}"))),
         }
     }
@@ -122,13 +133,31 @@ impl Handshaker {
     pub async fn accept_stream(&self, socket: TcpStream, loop_index: u8) -> io::Result<(Stream, Role, bool)> {
         let socket = Socket::new(socket)?;
         let mut stream = self.acceptor.accept(socket).await?.into();
-        let (greeting, list) = (read_greeting::<DialerGreeting>(&mut stream).await, self.revocations.get_list());
+        let (peer_versions, greeting) = match read_greeting::<DialerGreeting>(&mut stream, PROTOCOL_VERSIONS).await {
+            Ok((peer_versions, greeting)) => (peer_versions, Ok(greeting)),
+            Err(error) => (0..=0, Err(error)),
+        };
+        let list = self.revocations.get_list();
         let is_newer = greeting.as_ref().is_ok_and(|&(.., revoked_count, _)| revoked_count < list.get_serials().len());
         let der = if is_newer { list.get_der() } else { &[] };
         let is_bulk = greeting.as_ref().is_ok_and(|&(.., is_bulk)| is_bulk);
-        let role = greeting.and_then(|greeting| self.authenticate_dialer(&stream, greeting, loop_index));
-        write_greeting(&mut stream, &(role.as_ref().err().map(io::Error::to_string), der.len() as u32), der).await?;
+        let mut role = greeting.and_then(|greeting| self.authenticate_dialer(&stream, greeting, loop_index));
+        let is_node = matches!(role, Ok(Role::Node(_)));
+        if is_node {
+            self.adopt_node_versions(&peer_versions);
+        }
+        let is_upgraded = self.protocol_gate.is_open() && (is_node || peer_versions.contains(&NEWEST_PROTOCOL_VERSION));
+        let versions = if is_upgraded { UPGRADED_VERSIONS } else { PROTOCOL_VERSIONS };
+        role = role.and_then(|role| check_versions(&peer_versions, &versions).map(|()| role));
+        let reply = (role.as_ref().err().map(io::Error::to_string), der.len() as u32);
+        write_greeting(&mut stream, versions, &reply, der).await?;
         Ok((stream, role?, is_bulk))
+    }
+
+    fn adopt_node_versions(&self, versions: &RangeInclusive<u16>) {
+        if *versions.start() == NEWEST_PROTOCOL_VERSION {
+            self.protocol_gate.open();
+        }
     }
 
     pub fn get_peer_certificate(&self, stream: &Stream) -> PeerCertificate {
@@ -183,24 +212,38 @@ fn encode_greeting(versions: RangeInclusive<u16>, body: &impl Serialize) -> Vec<
     [[*versions.start(), *versions.end(), body.len() as u16].map(u16::to_be_bytes).as_flattened(), &body].concat()
 }
 
-async fn write_greeting(stream: &mut Stream, body: &impl Serialize, trailer: &[u8]) -> io::Result<()> {
-    stream.write_all(&[&encode_greeting(PROTOCOL_VERSIONS, body), trailer].concat()).await?;
+async fn write_greeting(
+    stream: &mut Stream,
+    versions: RangeInclusive<u16>,
+    body: &impl Serialize,
+    trailer: &[u8],
+) -> io::Result<()> {
+    stream.write_all(&[&encode_greeting(versions, body), trailer].concat()).await?;
     stream.flush().await
 }
 
-async fn read_greeting<T: DeserializeOwned>(stream: &mut (impl AsyncRead + Unpin)) -> io::Result<T> {
+/// Also returns the versions that the peer announces, which overlap `own_versions`.
+async fn read_greeting<T: DeserializeOwned>(
+    stream: &mut (impl AsyncRead + Unpin),
+    own_versions: RangeInclusive<u16>,
+) -> io::Result<(RangeInclusive<u16>, T)> {
     let oldest = stream.read_u16().await?;
     let newest = if oldest < FIRST_RANGE_VERSION { oldest } else { stream.read_u16().await? };
-    if oldest.max(*PROTOCOL_VERSIONS.start()) > newest.min(*PROTOCOL_VERSIONS.end()) {
-        let [theirs, own] = [oldest..=newest, PROTOCOL_VERSIONS].map(|versions| match versions.into_inner() {
-            (oldest, newest) if oldest == newest => oldest.to_string(),
-            (oldest, newest) => format!("{oldest} to {newest}"),
-        });
-        return Err(create_protocol_error(format!("the peer uses protocol version {theirs}; expected {own}")));
-    }
+    check_versions(&(oldest..=newest), &own_versions)?;
     let mut body = vec![0; stream.read_u16().await?.into()];
     stream.read_exact(&mut body).await?;
-    decode(&body).map_err(|error| create_protocol_error(error.to_string()))
+    Ok((oldest..=newest, decode(&body).map_err(|error| create_protocol_error(error.to_string()))?))
+}
+
+fn check_versions(peer_versions: &RangeInclusive<u16>, own_versions: &RangeInclusive<u16>) -> io::Result<()> {
+    if peer_versions.start().max(own_versions.start()) <= peer_versions.end().min(own_versions.end()) {
+        return Ok(());
+    }
+    let [theirs, own] = [peer_versions, own_versions].map(|versions| match versions.clone().into_inner() {
+        (oldest, newest) if oldest == newest => oldest.to_string(),
+        (oldest, newest) => format!("{oldest} to {newest}"),
+    });
+    Err(create_protocol_error(format!("the peer uses protocol version {theirs}; expected {own}")))
 }
 
 fn get_server_name(role: Role) -> ServerName<'static> {
@@ -214,17 +257,17 @@ mod tests {
     use super::*;
 
     #[test]
-    #[cfg(not(feature = "next-protocol"))]
     fn a_peer_needs_a_common_protocol_version() {
-        let read = |greeting: &[u8]| {
-            read_greeting::<u8>(&mut &*greeting).now_or_never().unwrap().map_err(|error| error.to_string())
+        let read = |greeting: &[u8], own_versions| {
+            let result = read_greeting::<u8>(&mut &*greeting, own_versions).now_or_never().unwrap();
+            result.map_err(|error| error.to_string())
         };
-        let create_refusal = |versions| Err(format!("the peer uses protocol version {versions}; expected 4"));
-        assert_eq!(read(&[0, 4, 0, 4, 0, 1, 7]), Ok(7));
-        assert_eq!(read(&encode_greeting(4..=5, &7u8)), Ok(7));
-        assert_eq!(read(&encode_greeting(5..=6, &7u8)), create_refusal("5 to 6"));
-        assert_eq!(read(&encode_greeting(5..=5, &7u8)), create_refusal("5"));
-        assert_eq!(read(&[0, 3, 0, 9]), create_refusal("3"));
+        let create_refusal = |theirs, own| Err(format!("the peer uses protocol version {theirs}; expected {own}"));
+        assert_eq!(read(&[0, 4, 0, 4, 0, 1, 7], PROTOCOL_VERSIONS), Ok((4..=4, 7)));
+        assert_eq!(read(&encode_greeting(5..=6, &7u8), PROTOCOL_VERSIONS), Ok((5..=6, 7)));
+        assert_eq!(read(&encode_greeting(6..=7, &7u8), PROTOCOL_VERSIONS), create_refusal("6 to 7", "4 to 5"));
+        assert_eq!(read(&encode_greeting(4..=4, &7u8), UPGRADED_VERSIONS), create_refusal("4", "5"));
+        assert_eq!(read(&[0, 3, 0, 9], PROTOCOL_VERSIONS), create_refusal("3", "4 to 5"));
     }
 
     #[test]
@@ -237,8 +280,9 @@ mod tests {
         {
             let mut changed = encoded.clone();
             changed[index] = value;
-            let result = read_greeting::<(Role, Vec<LayoutHash>)>(&mut &changed[..]).now_or_never().unwrap();
-            assert_eq!(result.ok().as_ref() == Some(&greeting), changed == encoded);
+            let result =
+                read_greeting::<(Role, Vec<LayoutHash>)>(&mut &changed[..], PROTOCOL_VERSIONS).now_or_never().unwrap();
+            assert_eq!(result.ok().map(|(_, body)| body).as_ref() == Some(&greeting), changed == encoded);
         }
     }
 }

@@ -9,8 +9,8 @@ use bytes::Bytes;
 use pandofs_cluster_config::{ClusterConfig, ClusterDirectory};
 use pandofs_runtime::{HashMap, LocalBoxFuture};
 use pandofs_transport::{
-    CallError, Handler, LoopAddress, MAX_MESSAGE_BYTES, MapCache, Network, NodeAddresses, NodeId, Plane, Role, Service,
-    SiteId,
+    CallError, Handler, LoopAddress, MAX_MESSAGE_BYTES, MapCache, Network, NodeAddresses, NodeId, Plane, ProtocolGate,
+    Role, Service, SiteId,
 };
 use tokio::sync::oneshot;
 use tokio::task::JoinSet;
@@ -331,6 +331,10 @@ impl Network for HostNetwork {
 
     fn get_map_cache(&self) -> &MapCache {
         &self.map_cache
+    }
+
+    fn get_protocol_gate(&self) -> &ProtocolGate {
+        &self.handshaker.protocol_gate
     }
 
     fn load_listed_nodes(&self) -> LocalBoxFuture<'static, Vec<(NodeId, NodeAddresses)>> {

@@ -5,6 +5,7 @@
 //! | `lock` | Empty; locked by the running process |
 //! | `identity.toml` | `format_version`, `cluster_id`, `node_name` and the `layout` at the last start |
 //! | `revocations.crl` | The newest revocation list that the node has learned, if any |
+//! | `protocol-5` | Empty; exists once the node has learned that all nodes speak that protocol version |
 //! | `log/`, `metadata/` | The Raft log and the engine of the first metadata event loop |
 //! | `log-N/`, `metadata-N/` | Those of each further loop |
 //! | `chunks/`, `chunk-index/` | The segments and the engine of the data plane |
@@ -20,12 +21,12 @@ use std::path::{Path, PathBuf};
 use pandofs_cluster_config::{ClusterDirectory, get_first_cluster_id};
 use pandofs_runtime::disk::Disk;
 use pandofs_runtime_host::{HostDisk, HostError};
-use pandofs_transport::{Layout, NodeId, Plane};
+use pandofs_transport::{Layout, NEWEST_PROTOCOL_VERSION, NodeId, Plane};
 use serde::{Deserialize, Serialize};
 
 use crate::ServerError;
 
-const FORMAT_VERSION: u32 = 4;
+const FORMAT_VERSION: u32 = 5;
 const LOCK_FILE_NAME: &str = "lock";
 const IDENTITY_FILE_NAME: &str = "identity.toml";
 const TEMPORARY_FILE_NAME: &str = "identity.toml.new";
@@ -126,6 +127,11 @@ impl DataDirectory {
         names.map(|name| self.path.join(format!("{name}{suffix}")))
     }
 
+    /// The file whose existence opens the protocol gate at the start.
+    pub fn get_protocol_marker_path(&self) -> PathBuf {
+        self.path.join(format!("protocol-{NEWEST_PROTOCOL_VERSION}"))
+    }
+
     fn has_data(&self) -> bool {
         [Plane::Metadata, Plane::Data]
             .into_iter()
@@ -219,7 +225,7 @@ mod tests {
         let stored = IdentityFile { format_version: 1, identity: create_identity() };
         fs::write(&path, toml::to_string(&stored).unwrap()).unwrap();
         DataDirectory::open(root.path(), &create_identity()).unwrap();
-        assert!(fs::read_to_string(&path).unwrap().starts_with("format_version = 4\n"));
+        assert!(fs::read_to_string(&path).unwrap().starts_with("format_version = 5\n"));
     }
 
     #[test]
@@ -234,8 +240,8 @@ mod tests {
         let layout = Layout { event_loop_count: 2, ..create_identity().layout };
         assert_refused(path, &NodeIdentity { layout, ..create_identity() }, "differ");
 
-        fs::write(path.join(IDENTITY_FILE_NAME), "format_version = 5").unwrap();
-        assert_refused(path, &identity, "format version 5");
+        fs::write(path.join(IDENTITY_FILE_NAME), "format_version = 6").unwrap();
+        assert_refused(path, &identity, "format version 6");
         fs::remove_file(path.join(IDENTITY_FILE_NAME)).unwrap();
         fs::create_dir(path.join("log")).unwrap();
         assert_refused(path, &identity, "no identity.toml");

@@ -15,6 +15,7 @@ mod founding;
 mod planes;
 #[cfg(feature = "production")]
 mod production;
+mod protocol_upgrade;
 mod scrub;
 #[cfg(feature = "production")]
 mod shutdown;

@@ -16,6 +16,7 @@ use pandofs_transport::{Layout, LoopAddress, Plane, ShardId, ShardRouter, Shared
 
 use crate::balancer::{BalancerOptions, start_balancer};
 use crate::founding::guard_founding;
+use crate::protocol_upgrade::survey_protocol_versions;
 use crate::scrub::{ScrubbedTables, run_scrub};
 use crate::status::StatusService;
 use crate::{DiskMonitor, ServerError};
@@ -77,6 +78,7 @@ pub fn start_metadata_loop(resources: LoopResources, options: NodeOptions) -> Re
     let chunks = ChunkClient::new(runtime, network, layout, site, ChunkOptions::default());
     let latencies = pandofs_namespace::start(&store, chunks.clone(), options.namespace);
     if address.loop_index == router.layout.get_loop_index(ShardId::TOPOLOGY) {
+        router.runtime.spawn(survey_protocol_versions(router.clone(), address.node));
         start_balancer(router.clone(), site, consensus.clone(), options.balancer);
     }
     let tables = ScrubbedTables::Replicas { router: router.clone(), node: address.node };

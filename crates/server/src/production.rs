@@ -2,9 +2,12 @@
 //!
 //! Everything acknowledged is durable, so the process can be killed at any time. SIGTERM only spares the site an election.
 
+use std::fs::File;
 use std::future::pending;
+use std::io::ErrorKind;
 use std::os::unix::process::CommandExt;
 use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::path::PathBuf;
 use std::pin::pin;
 use std::process::Command;
 use std::rc::Rc;
@@ -19,7 +22,7 @@ use pandofs_runtime::codec::encode;
 use pandofs_runtime::counters::read_counters;
 use pandofs_runtime_host::{HostDisk, HostError, HostNetwork, LoopQueues, run_on_runtime, serve_revocations};
 use pandofs_storage::{LsmEngine, LsmOptions};
-use pandofs_transport::{LoopAddress, NodeId, Plane, Request, Role, Service};
+use pandofs_transport::{LoopAddress, NEWEST_PROTOCOL_VERSION, NodeId, Plane, ProtocolGate, Request, Role, Service};
 use tokio::sync::{Barrier, SetOnce};
 
 use crate::chunk_directories::{ChunkDirectory, open_chunk_directories};
@@ -39,6 +42,9 @@ pub fn run_node(cluster: &ClusterDirectory, node: NodeId) -> Result<(), ServerEr
     let (disk_monitor, paths) = (Arc::default(), cluster.list_chunk_directories(node));
     let chunk_directories = open_chunk_directories(&paths, &identity, &disk_monitor)?;
     cluster.load_revocation_file(&cluster.get_data_directory(node)).map_err(HostError::from)?;
+    if directory.get_protocol_marker_path().exists() {
+        cluster.load_protocol_gate().map_err(HostError::from)?.open();
+    }
     let metadata_loop_count = cluster.get_layout().event_loop_count;
     let host = NodeHost {
         cluster,
@@ -141,6 +147,8 @@ impl NodeHost<'_> {
         let resources = self.open_resources(runtime.clone(), Plane::Metadata, queues).await?;
         if is_first_loop {
             serve_revocations(runtime.clone(), resources.network.clone(), self.cluster, self.node);
+            let gate = resources.network.get_protocol_gate().clone();
+            runtime.spawn(store_protocol_marker(runtime.clone(), gate, self.directory.get_protocol_marker_path()));
             let report_counters = |Request { responder, .. }| responder(Ok(encode(&read_counters())));
             resources.network.register_handler(Service::Counters, Rc::new(report_counters));
         }
@@ -155,6 +163,16 @@ impl NodeHost<'_> {
             Either::Left((failure, _)) => Err(ServerError::Stopped(failure)),
             Either::Right((result, _)) => result,
         }
+    }
+}
+
+/// Without the marker, a restarted node learns the state of the gate from its first connection.
+async fn store_protocol_marker(runtime: SharedRuntime, gate: ProtocolGate, path: PathBuf) {
+    gate.wait_until_open().await;
+    match runtime.run_blocking(move || File::create_new(path)?.sync_all()).await {
+        Ok(()) => tracing::info!("all nodes speak protocol version {NEWEST_PROTOCOL_VERSION}"),
+        Err(error) if error.kind() == ErrorKind::AlreadyExists => {}
+        Err(error) => tracing::warn!("cannot record protocol version {NEWEST_PROTOCOL_VERSION}: {error}"),
     }
 }
 

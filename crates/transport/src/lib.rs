@@ -8,6 +8,7 @@ mod membership;
 mod network;
 mod node_set;
 mod outage;
+mod protocol_gate;
 mod request_limit;
 mod router;
 mod site_map;
@@ -20,6 +21,7 @@ pub use network::{
 pub use node_set::NodeSet;
 pub use outage::{DEFAULT_CALL_TIMEOUT, HARD_CALL_TIMEOUT, OutageDetector, Target};
 pub use pandofs_types::{NodeId, ShardId, SiteId};
+pub use protocol_gate::{NEWEST_PROTOCOL_VERSION, ProtocolGate, query_protocol_gate};
 pub use request_limit::{MAX_CLIENT_REQUEST_COUNT, RequestLimit};
 pub use router::{
     Envelope, RouteError, ShardRequest, ShardRouter, register_shard_service, register_shard_service_with_polls,

@@ -18,7 +18,7 @@ use tokio::sync::Notify;
 use crate::map_polling::{PollState, poll_map};
 use crate::{
     CallError, Layout, LoopAddress, NodeAddresses, NodeId, Request, RouteError, Service, ShardId, ShardRouter,
-    SharedNetwork, SiteId, SiteMap,
+    SharedNetwork, SiteId, SiteMap, query_protocol_gate,
 };
 
 const FETCH_TIMEOUT: Duration = Duration::from_secs(2);
@@ -156,8 +156,9 @@ impl Membership {
             self.runtime.spawn(async move {
                 if source.node.site != site && membership.network.get_map_cache().own_site.get() == Some(site) {
                     membership.fetch_added_nodes(source, site).await;
-                } else {
-                    membership.fetch_map(source, site).await;
+                } else if membership.fetch_map(source, site).await && !membership.network.get_protocol_gate().is_open()
+                {
+                    query_protocol_gate(&*membership.network, source).await;
                 }
                 membership.network.get_map_cache().pending_sources.borrow_mut().remove(&source);
             });
@@ -220,6 +221,9 @@ impl Membership {
         self.access_site(site, |known| known.polling.source_shard.set(Some(ShardId::TOPOLOGY)));
         let membership = self.clone();
         let handler = move |Request { payload, responder, .. }| {
+            if payload.is_empty() {
+                return responder(Ok(encode(&membership.network.get_protocol_gate().is_open())));
+            }
             let request = decode::<(SiteId, u64)>(&payload).ok();
             let reply =
                 request.filter(|(site, _)| site.to_index() < membership.layout.sites.len()).map(|(site, version)| {

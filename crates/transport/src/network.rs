@@ -1,13 +1,14 @@
 //! The network interface that production and simulation implement.
 
 use std::rc::Rc;
+use std::sync::LazyLock;
 use std::time::Duration;
 
 use bytes::Bytes;
 use pandofs_runtime::LocalBoxFuture;
 use serde::{Deserialize, Serialize};
 
-use crate::{LoopAddress, MapCache, NodeAddresses, NodeId};
+use crate::{LoopAddress, MapCache, NodeAddresses, NodeId, ProtocolGate};
 
 /// The largest request or reply payload.
 pub const MAX_MESSAGE_BYTES: usize = 64 << 20;
@@ -53,7 +54,7 @@ pub enum Service {
     WindowRelease,
     /// The copy of a snapshot into an added site.
     Import,
-    /// Reads of a site's map.
+    /// Reads of a site's map, and of the [`ProtocolGate`].
     SiteMap,
     /// Changes of a site's map.
     Membership,
@@ -184,6 +185,12 @@ pub trait Network {
 
     /// The site maps that this network's users have learned, which also hold the addresses of added nodes.
     fn get_map_cache(&self) -> &MapCache;
+
+    /// The default suits a network whose processes all run this build.
+    fn get_protocol_gate(&self) -> &ProtocolGate {
+        static OPEN_GATE: LazyLock<ProtocolGate> = LazyLock::new(ProtocolGate::create_open);
+        &OPEN_GATE
+    }
 
     /// Reads the cluster file again, which can list nodes that were added since this process started.
     fn load_listed_nodes(&self) -> LocalBoxFuture<'static, Vec<(NodeId, NodeAddresses)>> {

@@ -18,7 +18,8 @@ use crate::{
 impl File {
     /// The current attributes. Later reads see the version that they describe.
     pub async fn get_attributes(&self) -> Result<Attributes, Error> {
-        let mover = self.buffer.lock_state().handles.has_reader().then_some(Mover::Reader);
+        // A released handle keeps the buffer on no version.
+        let mover = (self.is_released.get() || self.buffer.lock_state().handles.has_reader()).then_some(Mover::Reader);
         self.buffer.update_attributes(&self.get_caller(), mover).await?;
         Ok(self.get_known_attributes())
     }

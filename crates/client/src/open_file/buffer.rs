@@ -5,21 +5,22 @@ use std::rc::{Rc, Weak};
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures_util::future::{Shared, join_all};
+use futures_util::future::Shared;
 use pandofs_chunks::{FileEditor, Manifest};
 use pandofs_protocol::{BufferId, Content, Epoch, FileReference, OpenFile, Sequence};
 use pandofs_runtime::LocalBoxFuture;
 use parking_lot::MutexGuard;
 use tokio::sync::{Mutex, Notify};
 
+use super::OpenFiles;
 use super::acquisition::Caller;
+use super::attached_caches::CacheAttachment;
 use super::location::Origin;
 use super::lock_table::LockGroup;
 use super::order_scope::OrderScope;
 use super::outdated_handles::FormerBase;
 use super::shared_file::SharedBuffer;
 use super::state::{AccessEvent, FileState, Level};
-use super::{InodeLock, OpenFiles, PageCache, WHOLE_FILE};
 use crate::{AccessMask, Attributes, Client, Error, Inode, ThreadId};
 
 /// A running task whose result several callers await.
@@ -40,7 +41,7 @@ pub(super) struct Buffer {
     pub former_bases: RefCell<Vec<FormerBase>>,
     /// Replaced only while it is [idle](LockGroup::is_idle).
     pub locks: RefCell<Rc<LockGroup>>,
-    pub caches: RefCell<Vec<Weak<dyn PageCache>>>,
+    pub caches: RefCell<Vec<Weak<CacheAttachment>>>,
     /// The session in which the leader can have a watch of the buffer.
     pub watch_session: Cell<Option<Sequence>>,
     /// Counts the changes of the base and the inode. A reply is outdated if this has changed since its request.
@@ -66,9 +67,20 @@ pub(super) struct Buffer {
     pub recall_lock: Mutex<()>,
     activities: RefCell<Vec<Activity>>,
     changed: Notify,
+    this: Weak<Self>,
+    /// Keeps the buffer alive while it has savable edits or a delegation.
+    self_reference: Cell<Option<Rc<Self>>>,
 }
 
-/// Something that runs on a buffer, and keeps it in the table.
+impl Drop for Buffer {
+    fn drop(&mut self) {
+        self.get_table().remove_buffer(self);
+        self.get_table().copy_ids.borrow_mut().remove(&self.id);
+        self.get_session().end_watch(&self.client, self.id);
+    }
+}
+
+/// Something that runs on a buffer.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum Activity {
     /// A call that needs this level, until it has used it.
@@ -110,7 +122,7 @@ impl Drop for ActivityGuard {
 }
 
 impl Buffer {
-    /// The buffer leaves the table once it has no handle, activity or delegation.
+    /// The buffer leaves the table when it is dropped.
     pub fn register(client: &Client, id: BufferId, file: OpenFile) -> Result<Rc<Self>, Error> {
         let (table, inode) = (&client.shared.open_files, file.attributes.inode);
         let editor = FileEditor::new(client.shared.chunks.clone(), Manifest::decode(file.content.manifest.clone())?);
@@ -122,7 +134,7 @@ impl Buffer {
             lease_end: Duration::ZERO.into(),
             unchecked_size: file.unchecked_size.unwrap_or(u64::MAX).into(),
         };
-        let buffer = Rc::new(Self {
+        let buffer = Rc::new_cyclic(|this| Self {
             id,
             client: client.with_thread(ThreadId::UNKNOWN),
             last_opener: RefCell::new(Caller { client: client.clone(), mask: AccessMask::READ }),
@@ -147,6 +159,8 @@ impl Buffer {
             recall_lock: Mutex::new(()),
             activities: RefCell::default(),
             changed: Notify::new(),
+            this: this.clone(),
+            self_reference: Cell::new(None),
         });
         buffer.trust_local_chunks(&file.content);
         buffer.get_locks().add_buffer(&buffer);
@@ -216,20 +230,11 @@ impl Buffer {
         self.notify_waiters();
     }
 
-    /// Call after each change that can end a wait, or leave the buffer unused.
+    /// Call after each change that can end a wait, or that adds or removes the edits or the delegation.
     pub fn notify_waiters(&self) {
         self.changed.notify_waiters();
-        let state = self.lock_state();
-        let is_used = !state.handles.is_empty() || state.is_savable() || state.access.get_epoch().is_some();
-        drop(state);
-        if !is_used
-            && !self.is_committing.get()
-            && self.activities.borrow().is_empty()
-            && self.get_table().remove_buffer(self)
-        {
-            self.get_table().copy_ids.borrow_mut().remove(&self.id);
-            self.get_session().end_watch(&self.client, self.id);
-        }
+        let is_needed = self.is_savable() || self.get_epoch().is_some();
+        self.self_reference.set(self.this.upgrade().filter(|_| is_needed));
     }
 
     pub async fn wait_until(&self, is_met: impl Fn() -> bool) {
@@ -252,32 +257,8 @@ impl Buffer {
         self.activities.borrow().iter().copied().any(is_match)
     }
 
-    pub fn list_caches(&self) -> Vec<Rc<dyn PageCache>> {
-        self.caches.borrow().iter().filter_map(Weak::upgrade).collect()
-    }
-
-    pub fn has_cache(&self) -> bool {
-        self.caches.borrow().iter().any(|cache| cache.strong_count() > 0)
-    }
-
     pub fn is_mappable(&self) -> bool {
         self.lock_state().handles.has_mappable_handle()
-    }
-
-    pub fn may_have_stores(&self) -> bool {
-        self.list_caches().iter().any(|cache| cache.may_have_stores())
-    }
-
-    pub async fn lock_inodes(&self) -> Vec<Option<InodeLock>> {
-        join_all(self.list_caches().iter().map(|cache| cache.lock_inode())).await
-    }
-
-    /// Drops all pages, which turns their stores into edits. No page is filled and no edit starts while the result lives.
-    pub async fn suspend_and_drop_pages(self: &Rc<Self>) -> ActivityGuard {
-        let suspension = self.start_activity(Activity::Suspension);
-        self.wait_until(|| !self.has_activity(|activity| activity == Activity::Edit)).await;
-        join_all(self.list_caches().iter().map(|cache| cache.drop_pages(WHOLE_FILE))).await;
-        suspension
     }
 
     pub fn expire_attributes(&self) {

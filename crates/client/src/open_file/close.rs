@@ -102,7 +102,8 @@ impl File {
 
 impl Drop for File {
     fn drop(&mut self) {
-        drop(self.start_release());
+        drop((self.start_release(), self.cache.take()));
+        self.buffer.notify_waiters();
     }
 }
 

@@ -4,6 +4,7 @@ use std::cell::{Cell, RefCell};
 use std::rc::Rc;
 
 use super::acquisition::Caller;
+use super::attached_caches::CacheAttachment;
 use super::buffer::Buffer;
 use super::state::{HandleEvent, HandleId, Linkage};
 use super::{Level, PageCache, SharedFile};
@@ -22,7 +23,7 @@ pub struct File {
     /// Set if a call that [may precede a read](Self::prepare_cached_read) has held the inode lock.
     pub(super) has_blocked_page_drop: Cell<bool>,
     pub(super) keeps_version: Cell<bool>,
-    cache: RefCell<Option<Rc<dyn PageCache>>>,
+    pub(super) cache: RefCell<Option<Rc<CacheAttachment>>>,
     thread: Cell<ThreadId>,
 }
 
@@ -54,10 +55,8 @@ impl File {
     /// same [version](Attributes::version).
     pub async fn attach_cache(&self, cache: Rc<dyn PageCache>, is_mappable: bool) {
         let (buffer, table) = (self.buffer.clone(), self.buffer.get_table());
-        let mut caches = buffer.list_caches();
-        caches.retain(|other| !Rc::ptr_eq(other, &cache));
-        buffer.caches.replace(caches.iter().chain([&cache]).map(Rc::downgrade).collect());
-        self.cache.replace(Some(cache));
+        let is_first_handle = !buffer.is_attached(&cache);
+        self.cache.replace(Some(buffer.attach_cache(cache)));
         table.uses_page_caches.set(true);
         if is_mappable {
             self.record_event(HandleEvent::DeclaredMappable);
@@ -65,7 +64,11 @@ impl File {
             buffer.clear_idle_mark();
         }
         buffer.ensure_watch();
-        if self.is_readable() && self.get_level() < self.get_page_level() {
+        // The running suspension can have missed the pages that `cache` has kept from earlier handles.
+        let is_suspended = buffer.lock_state().is_suspended();
+        if is_suspended && is_first_handle
+            || self.is_readable() && (is_suspended || self.get_level() < self.get_page_level())
+        {
             self.client.run_detached(async move { drop(buffer.suspend_and_drop_pages().await) }).await;
         }
     }

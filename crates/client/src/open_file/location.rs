@@ -112,7 +112,7 @@ impl Buffer {
         if self.get_inode() == current.inode {
             return;
         }
-        let is_listed = self.get_table().remove_buffer(self);
+        self.get_table().remove_buffer(self);
         self.record_base_change();
         let mut state = self.lock_state();
         state.observe_attributes(current);
@@ -120,9 +120,7 @@ impl Buffer {
         state.access.handle_event(AccessEvent::DelegationDoubted, self.get_time());
         drop(state);
         self.origin.is_delegation_unverified.set(true);
-        if is_listed {
-            self.get_table().insert_buffer(self);
-        }
+        self.get_table().insert_buffer(self);
         self.get_locks().record_successor(current.inode);
         self.list_caches().iter().for_each(|cache| cache.change_inode(current.inode));
         self.expire_attributes();

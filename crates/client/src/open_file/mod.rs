@@ -4,16 +4,18 @@
 //! accepts edits only while it has the file's *delegation*, which one buffer of a site has at a time. A *commit* makes the
 //! edits a new version, and succeeds only if it names the current epoch of the delegation.
 //!
-//! The code relies on four invariants:
+//! The code relies on five invariants:
 //!
 //! 1. Each edit is accepted under a delegation.
 //! 2. An accepted edit needs no other site to be committed, because the chunks that it keeps are fetched first.
 //! 3. A delegation ends only by a log entry. Timeouts choose when, and epochs decide which commits succeed.
 //! 4. The pages of a [`PageCache`] are dropped before another version is shown.
+//! 5. A buffer is in the client's table for as long as it exists, so recalls and the write order reach each one.
 //!
 //! `state` has the decisions on one buffer, and does no I/O. The other modules drive it.
 
 mod acquisition;
+mod attached_caches;
 mod attributes;
 mod buffer;
 mod close;

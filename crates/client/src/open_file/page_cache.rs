@@ -13,7 +13,7 @@ pub const WHOLE_FILE: Range<u64> = 0..u64::MAX;
 pub type InodeLock = Box<dyn Any>;
 
 /// The client holds no borrow or mutex while it calls these methods, so they may call the synchronous methods of a
-/// [`File`](super::File). It polls each future to its end.
+/// [`File`](super::File). It polls each future to its end, unless the last handle of the cache is dropped or fenced.
 pub trait PageCache {
     /// Returns once no write, truncation or `fsync` is in progress. The client serves all calls on the file meanwhile.
     /// `None` means that the cache has given up, or needs no lock.

@@ -108,7 +108,7 @@ impl Buffer {
     async fn end_read_level(self: &Rc<Self>, sequence: Sequence) {
         if self.get_level() == Level::Read {
             self.wait_for_granted_calls().await;
-            join_all(self.list_caches().iter().map(|cache| cache.wait_for_reads())).await;
+            self.call_caches(|cache| cache.wait_for_reads()).await;
         }
         self.handle_access_event(AccessEvent::PagesRecalled(sequence));
         let page_level = self.lock_state().get_page_level();
@@ -124,7 +124,7 @@ impl Buffer {
             let has_reader = self.lock_state().handles.has_reader();
             let caller = self.last_opener.borrow().clone();
             self.fetch_version(&caller, AccessLevel::Committed, has_reader.then_some(Mover::Reader)).await?;
-            join_all(self.list_caches().iter().map(|cache| cache.update_size())).await;
+            self.call_caches(|cache| cache.update_size()).await;
         }
         Ok(())
     }

@@ -237,12 +237,16 @@ impl Session {
             FileReport::Watch { inode: state.get_base().inode, buffer: buffer.id, known, has_pages }
         });
         let all_reports = reports.iter().copied().chain(watches).collect();
+        // A long poll must not keep the buffers of closed files alive.
+        let ids = Vec::from_iter(buffers.into_iter().map(|buffer| buffer.id));
         let Some(reply) = self.call_leader(client, all_reports, received).await else {
             self.reports.borrow_mut().extend(reports);
-            self.unreported_ids.borrow_mut().extend(buffers.iter().map(|buffer| buffer.id));
+            self.unreported_ids.borrow_mut().extend(ids);
             return None;
         };
-        buffers.iter().for_each(|buffer| buffer.watch_session.update(|known| known.max(Some(reply.session))));
+        ids.into_iter()
+            .filter_map(|id| table.get_buffer(id))
+            .for_each(|buffer| buffer.watch_session.update(|known| known.max(Some(reply.session))));
         if self.id.replace(self.id.get().max(Some(reply.session))) != Some(reply.session) {
             let watched_ids = self.watched_ids.borrow().clone();
             watched_ids.into_iter().filter_map(|id| table.get_buffer(id)).for_each(|buffer| buffer.ensure_watch());

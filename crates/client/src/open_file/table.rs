@@ -29,9 +29,9 @@ pub(crate) struct OpenFiles {
     pub(super) timeouts: Cell<ClientTimeouts>,
     pub(super) counter: Arc<EditCounter>,
     last_ticket: Cell<u64>,
-    buffers: RefCell<BTreeMap<BufferId, Rc<Buffer>>>,
+    buffers: RefCell<BTreeMap<BufferId, Weak<Buffer>>>,
     /// By the lease key of their current inode. An inode has several buffers if they show different versions.
-    buffers_by_key: RefCell<HashMap<LeaseKey, Vec<Rc<Buffer>>>>,
+    buffers_by_key: RefCell<HashMap<LeaseKey, Vec<Weak<Buffer>>>>,
     /// These sets include all buffers with edits, with mappable handles, and of present or former conflict copies.
     pub(super) dirty_ids: RefCell<BTreeSet<BufferId>>,
     pub(super) mappable_ids: RefCell<BTreeSet<BufferId>>,
@@ -101,7 +101,7 @@ impl OpenFiles {
     }
 
     pub(super) fn get_buffer(&self, id: BufferId) -> Option<Rc<Buffer>> {
-        self.buffers.borrow().get(&id).cloned()
+        self.buffers.borrow().get(&id)?.upgrade()
     }
 
     /// The buffer that a new handle of `inode` would try first.
@@ -121,11 +121,11 @@ impl OpenFiles {
     }
 
     pub(super) fn list_buffers_of_key(&self, key: LeaseKey) -> Vec<Rc<Buffer>> {
-        self.buffers_by_key.borrow().get(&key).cloned().unwrap_or_default()
+        self.buffers_by_key.borrow().get(&key).into_iter().flatten().filter_map(Weak::upgrade).collect()
     }
 
     pub(super) fn list_all_buffers(&self) -> Vec<Rc<Buffer>> {
-        self.buffers.borrow().values().cloned().collect()
+        self.buffers.borrow().values().filter_map(Weak::upgrade).collect()
     }
 
     /// The buffers of `ids` for which `is_member` holds. The other ids are removed.
@@ -142,24 +142,23 @@ impl OpenFiles {
     }
 
     pub(super) fn insert_buffer(&self, buffer: &Rc<Buffer>) {
-        self.buffers.borrow_mut().insert(buffer.id, buffer.clone());
+        self.buffers.borrow_mut().insert(buffer.id, Rc::downgrade(buffer));
         self.buffers_by_key
             .borrow_mut()
             .entry(get_inode_key(buffer.get_inode()).lease)
             .or_default()
-            .push(buffer.clone());
+            .push(Rc::downgrade(buffer));
     }
 
-    /// Returns whether `buffer` was listed.
-    pub(super) fn remove_buffer(&self, buffer: &Buffer) -> bool {
+    pub(super) fn remove_buffer(&self, buffer: &Buffer) {
         let (key, mut table) = (get_inode_key(buffer.get_inode()).lease, self.buffers_by_key.borrow_mut());
         if let Some(buffers) = table.get_mut(&key) {
-            buffers.retain(|other| other.id != buffer.id);
+            buffers.retain(|other| !std::ptr::eq(other.as_ptr(), buffer));
             if buffers.is_empty() {
                 table.remove(&key);
             }
         }
-        self.buffers.borrow_mut().remove(&buffer.id).is_some()
+        self.buffers.borrow_mut().remove(&buffer.id);
     }
 }
 

@@ -193,7 +193,9 @@ impl Client {
                 Some((buffer, epoch, _)) if is_saved && epoch.is_some() && buffer.get_epoch() == *epoch => {
                     members.push(Rc::clone(buffer))
                 }
-                _ if is_saved => return Ok(()),
+                _ if is_saved => {
+                    return barrier.get_target().map_or(Ok(()), |target| target.check_edits_saved(last_number));
+                }
                 _ => {}
             }
             let mut awaited = required.iter().chain(barrier.get_target());
@@ -353,8 +355,13 @@ impl Client {
 }
 
 impl Buffer {
-    pub async fn collect_stores(&self) {
-        join_all(self.list_caches().iter().map(|cache| cache.collect_stores())).await;
+    /// Fails if the buffer still has a savable edit up to `last_number`. No barrier infers success from the table alone.
+    fn check_edits_saved(&self, last_number: u64) -> Result<(), Error> {
+        if self.is_savable() && self.lock_state().iter_batches().any(|batch| batch.first_number <= last_number) {
+            tracing::error!(inode = ?self.get_inode(), last_number, "the write order has missed the edits of a file");
+            return Err(Error::Fenced);
+        }
+        Ok(())
     }
 
     /// Ends the stall if the leader confirms the delegation and the chunks can be stored. Otherwise it records a failure.

@@ -262,3 +262,42 @@ fn sixty_four_appenders_complete_half_as_many_appends_as_four() {
     });
     assert!(2 * counts[1] >= counts[0] && counts[0] > 100, "{counts:?}");
 }
+
+#[test]
+fn a_handle_that_joins_a_released_one_saves_its_edits() {
+    run_test(20, async |fixture| {
+        let (client, other) = (fixture.create_client(AUSTIN), fixture.create_client(AUSTIN));
+        client.write_file(b"f", b"00").await.unwrap();
+        let released = open_path(&client, "f", OpenOptions::READ).await;
+        released.release_handle().await.unwrap();
+        let writer = open_path(&client, "f", OpenOptions::WRITE).await.join_handle(&released);
+        writer.write_at(0, b"1").await.unwrap();
+        writer.sync().await.unwrap();
+        assert_eq!(other.read_file(b"f").await.unwrap(), "10");
+    });
+}
+
+#[test]
+fn a_recall_waits_for_the_attached_cache_and_not_for_its_predecessor() {
+    run_test(21, async |fixture| {
+        let (client, other) = (fixture.create_client(AUSTIN), fixture.create_client(AUSTIN));
+        client.write_file(b"f", b"00").await.unwrap();
+        let MappedFile { file, page: former_page } = map_file(&client).await;
+        let _former_lock = former_page.inode_lock.lock().await;
+        let other_writer = open_path(&other, "f", OpenOptions::WRITE).await;
+        let replace_cache = async {
+            fixture.sleep(SECOND / 2).await;
+            let mapping = map_file(&client).await;
+            let inode_lock = mapping.page.inode_lock.clone().lock_owned().await;
+            drop(file);
+            fixture.sleep(SECOND / 2).await;
+            mapping.store_byte(0, b'1').await.unwrap();
+            drop(inode_lock);
+            mapping
+        };
+        let (duration, _mapping) = join(measure_time(&fixture, other_writer.write_at(1, b"2")), replace_cache).await;
+        assert!((SECOND..2 * SECOND).contains(&duration), "{duration:?}");
+        other_writer.close().await.unwrap();
+        assert_eq!(other.read_file(b"f").await.unwrap(), "12");
+    });
+}

@@ -6,6 +6,8 @@ use axum::http::{HeaderMap, StatusCode};
 use axum_extra::headers::authorization::Basic;
 use axum_extra::headers::{Authorization, HeaderMapExt, Host};
 
+use crate::path_privacy::PathPolicy;
+
 /// Guessing is not rate-limited, so the password must be too long for it.
 const MIN_PASSWORD_LENGTH: usize = 16;
 
@@ -36,6 +38,10 @@ impl Access {
 
     pub(crate) fn get_address(&self) -> SocketAddr {
         self.address
+    }
+
+    pub(crate) fn get_path_policy(&self) -> PathPolicy {
+        if self.password_hash.is_some() { PathPolicy::All } else { PathPolicy::PublicOnly }
     }
 
     /// Without a password, `Host` must name loopback too, or a foreign page could read this one by DNS rebinding.

@@ -10,6 +10,7 @@ use pandofs_transport::{ShardRouter, SiteId};
 use serde::Serialize;
 
 use crate::escape_path;
+use crate::path_privacy::PathPolicy;
 
 const MAX_RECENT_COUNT: usize = 20;
 const LISTING_TIMEOUT: Duration = Duration::from_secs(60);
@@ -33,8 +34,10 @@ pub(crate) struct ConflictSummary {
 #[derive(Debug, Serialize)]
 struct RecentConflict {
     kind: ConflictKind,
-    /// From [`escape_path`].
-    path: String,
+    #[serde(skip)]
+    raw_path: Vec<u8>,
+    /// From [`escape_path`]. `None` if the [`PathPolicy`] hides it.
+    path: Option<String>,
     site: Option<String>,
     /// Seconds since the Unix epoch.
     time: i64,
@@ -47,7 +50,8 @@ impl ConflictSummary {
         conflicts.sort_by_key(|conflict| Reverse(conflict.time));
         let convert_conflict = |Conflict { kind, path, site_name, time, .. }| RecentConflict {
             kind,
-            path: escape_path(&path),
+            path: Some(escape_path(&path)),
+            raw_path: path.into(),
             site: site_name,
             time: time.seconds,
         };
@@ -56,8 +60,18 @@ impl ConflictSummary {
 }
 
 /// `None` if `site` does not answer.
-pub(crate) async fn summarize_conflicts(router: &Rc<ShardRouter>, site: SiteId) -> Option<ConflictSummary> {
+pub(crate) async fn summarize_conflicts(
+    router: &Rc<ShardRouter>,
+    site: SiteId,
+    policy: PathPolicy,
+) -> Option<ConflictSummary> {
     let client = Client::new(router.clone(), site, Credentials::ROOT);
     let result = router.runtime.run_with_timeout(LISTING_TIMEOUT, client.list_conflicts(Inode::ROOT)).await;
-    result.ok()?.ok().map(ConflictSummary::new)
+    let mut summary = ConflictSummary::new(result.ok()?.ok()?);
+    for conflict in &mut summary.recent {
+        if !policy.is_shown(&client, &conflict.raw_path).await {
+            conflict.path = None;
+        }
+    }
+    Some(summary)
 }

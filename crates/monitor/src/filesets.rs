@@ -11,6 +11,7 @@ use pandofs_transport::{ShardRouter, SiteId};
 use serde::Serialize;
 
 use crate::escape_path;
+use crate::path_privacy::PathPolicy;
 
 const LISTING_TIMEOUT: Duration = Duration::from_secs(30);
 /// The monitor keeps this many of a fileset's users without a quota, so that the number of series stays bounded.
@@ -72,10 +73,21 @@ impl FilesetReport {
     }
 }
 
-/// `None` if `site` does not answer.
-pub(crate) async fn report_filesets(router: &Rc<ShardRouter>, site: SiteId) -> Option<Vec<FilesetReport>> {
+/// `None` if `site` does not answer. A fileset whose path `policy` hides is named by its id, so that its series stay distinct.
+pub(crate) async fn report_filesets(
+    router: &Rc<ShardRouter>,
+    site: SiteId,
+    policy: PathPolicy,
+) -> Option<Vec<FilesetReport>> {
     let client = Client::new(router.clone(), site, Credentials::ROOT);
-    let summaries = router.runtime.run_with_timeout(LISTING_TIMEOUT, client.list_filesets()).await.ok()?.ok()?;
+    let mut summaries = router.runtime.run_with_timeout(LISTING_TIMEOUT, client.list_filesets()).await.ok()?.ok()?;
+    for summary in &mut summaries {
+        if let Some(path) = &mut summary.path
+            && !policy.is_shown(&client, path).await
+        {
+            *path = format!("inode {}", summary.policy.fileset.0.0).into();
+        }
+    }
     let create_report = |summary| {
         let (mut report, mut rank) = (FilesetReport::new(summary, &router.layout.list_site_names()), 0);
         report.users.retain(|UserReport { usage, .. }| {

@@ -11,6 +11,7 @@ mod filesets;
 mod history;
 mod links;
 mod metrics;
+mod path_privacy;
 mod problems;
 mod report;
 mod server;

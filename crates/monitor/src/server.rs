@@ -25,6 +25,7 @@ use crate::conflicts::{ConflictSummary, summarize_conflicts};
 use crate::filesets::{FilesetReport, report_filesets};
 use crate::history::History;
 use crate::metrics::{self, Metrics};
+use crate::path_privacy::PathPolicy;
 use crate::{Access, ClusterReport, collect_report};
 
 /// Conflicts and filesets are listed at most once in this many intervals.
@@ -79,8 +80,8 @@ pub async fn run_monitor(
         filesets: BTreeMap::new(),
     });
     router.runtime.spawn(poll_reports(router.clone(), sender.clone(), interval));
-    router.runtime.spawn(poll_filesets(router.clone(), sender.clone(), interval));
-    router.runtime.spawn(poll_conflicts(router.clone(), sender, interval));
+    router.runtime.spawn(poll_filesets(router.clone(), sender.clone(), interval, access.get_path_policy()));
+    router.runtime.spawn(poll_conflicts(router.clone(), sender, interval, access.get_path_policy()));
     on_ready(listener.local_addr()?);
     axum::serve(listener, create_routes(receiver, access)).await
 }
@@ -99,14 +100,19 @@ async fn poll_reports(router: Rc<ShardRouter>, observations: watch::Sender<Obser
     }
 }
 
-async fn poll_conflicts(router: Rc<ShardRouter>, observations: watch::Sender<Observations>, interval: Duration) {
+async fn poll_conflicts(
+    router: Rc<ShardRouter>,
+    observations: watch::Sender<Observations>,
+    interval: Duration,
+    policy: PathPolicy,
+) {
     loop {
         let (report, mut conflicts) = (observations.borrow().report.clone(), BTreeMap::new());
         let mut listing_time = Duration::ZERO;
         let available_sites = report.sites.iter().filter(|site| site.unavailable_shards.is_empty());
         for site in available_sites.filter_map(|site| router.layout.find_site(&site.name)) {
             let start_time = router.runtime.get_monotonic_time();
-            if let Some(summary) = summarize_conflicts(&router, site).await {
+            if let Some(summary) = summarize_conflicts(&router, site, policy).await {
                 conflicts.insert(router.layout.get_site_name(site).into(), Arc::new(summary));
                 listing_time = listing_time.max(router.runtime.get_monotonic_time() - start_time);
             }
@@ -116,12 +122,17 @@ async fn poll_conflicts(router: Rc<ShardRouter>, observations: watch::Sender<Obs
     }
 }
 
-async fn poll_filesets(router: Rc<ShardRouter>, observations: watch::Sender<Observations>, interval: Duration) {
+async fn poll_filesets(
+    router: Rc<ShardRouter>,
+    observations: watch::Sender<Observations>,
+    interval: Duration,
+    policy: PathPolicy,
+) {
     loop {
         let report = observations.borrow().report.clone();
         let available_sites = report.sites.iter().filter(|site| site.unavailable_shards.is_empty());
         let report_site = async |name: &String| {
-            Some((name.clone(), Arc::new(report_filesets(&router, router.layout.find_site(name)?).await?)))
+            Some((name.clone(), Arc::new(report_filesets(&router, router.layout.find_site(name)?, policy).await?)))
         };
         let filesets = join_all(available_sites.map(|site| report_site(&site.name))).await;
         observations.send_modify(|observations| observations.filesets = filesets.into_iter().flatten().collect());

@@ -104,7 +104,7 @@ function createNodeRow({ name, nodes }, siteIndex) {
 
 /** Sites that have merged the same writes list the same conflicts. */
 function mergeConflicts(summaries) {
-  return new Map(summaries.flatMap((summary) => summary.recent).map((each) => [each.kind + each.path, each]));
+  return new Map(summaries.flatMap((summary) => summary.recent).map((each) => [each.kind + (each.path ?? each.time), each]));
 }
 
 function createConflictTable(summaries) {
@@ -113,7 +113,7 @@ function createConflictTable(summaries) {
   if (conflicts.size === 0) return createElement("p", { class: "muted" }, "No conflicts.");
   const createRow = ({ kind, path, site, time }) => [
     createBadge("notice", formatIdentifier(kind)),
-    createElement("code", {}, `/${path}`),
+    path === null ? "In a private directory" : createElement("code", {}, `/${path}`),
     site ?? "–",
     new Date(time * 1000).toLocaleString("sv"),
   ];

@@ -18,9 +18,9 @@ use tokio::sync::OnceCell;
 
 use crate::chunk::ChunkId;
 use crate::manifest::decode_page;
-use crate::placement::{list_candidates, list_chunk_nodes};
+use crate::placement::{list_candidates, list_chunk_nodes, list_members};
 use crate::protocol::{MarkBatch, Reply, Request, Subtree, encode_message, list_subtrees};
-use crate::replicas::Replicas;
+use crate::replicas::{QUORUM, Replicas};
 use crate::{ChunkError, Manifest, SnapshotSpan};
 
 /// The marks that are sent together, to all nodes.
@@ -90,7 +90,7 @@ impl Marker {
         }
     }
 
-    /// Fails if a page is unreadable and a node of this site may hold it.
+    /// Fails if a page is unreadable and a node of this site may hold it, also a dead one or one that lacks a disk.
     pub async fn mark_references(&mut self, batch: ReferenceBatch) -> Result<(), ChunkError> {
         let list_roots =
             |manifests: Vec<Manifest>| manifests.iter().flat_map(|each| list_subtrees(each.get_root())).collect();
@@ -231,5 +231,26 @@ impl PageReader {
             // A chunk that is moving between nodes can be missed by the probes.
             && membership.get_map(*site).chunk_nodes.previous.is_empty()
             && self.replicas.is_chunk_absent(page, &[*site], 0).await == Ok(true)
+            && !self.can_return(page).await
+    }
+
+    /// Whether `page` can be on a dead node or an absent disk. A stored page has a quorum of replicas, so one node that is silent
+    /// or has lost its index cannot hide it.
+    async fn can_return(&self, page: ChunkId) -> bool {
+        let Replicas { membership, site, rpc, .. } = &*self.replicas;
+        let request = match membership.get_protocol_gate().is_open() {
+            true => Request::CheckMissing { chunk: page },
+            false => Request::GetState,
+        };
+        let count_hidden_replicas = async |node| match rpc.check_suspect(node) {
+            true => 1,
+            false => match self.replicas.send_query(node, &request).await {
+                Some((Reply::State(state), _)) => usize::from(state.has_lost_data),
+                Some(_) => QUORUM,
+                None => 1,
+            },
+        };
+        let counts = join_all(list_members(membership, *site).into_iter().map(count_hidden_replicas)).await;
+        counts.into_iter().sum::<usize>() >= QUORUM
     }
 }

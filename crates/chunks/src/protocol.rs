@@ -130,6 +130,11 @@ pub enum Request {
         incarnation: u64,
         epoch: u64,
     },
+    /// Like [`Self::GetState`], but fails with [`ChunkError::Unavailable`] if `chunk` was on a disk that the node lacks. From
+    /// protocol version 5 on.
+    CheckMissing {
+        chunk: ChunkId,
+    },
 }
 
 impl Request {
@@ -166,6 +171,7 @@ impl Request {
         !matches!(
             self,
             Self::GetState
+                | Self::CheckMissing { .. }
                 | Self::ConfirmAudit { .. }
                 | Self::ListLeases { .. }
                 | Self::ListSiteLeases { .. }

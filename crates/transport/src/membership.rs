@@ -17,8 +17,8 @@ use tokio::sync::Notify;
 
 use crate::map_polling::{PollState, poll_map};
 use crate::{
-    CallError, Layout, LoopAddress, NodeAddresses, NodeId, Request, RouteError, Service, ShardId, ShardRouter,
-    SharedNetwork, SiteId, SiteMap, query_protocol_gate,
+    CallError, Layout, LoopAddress, NodeAddresses, NodeId, ProtocolGate, Request, RouteError, Service, ShardId,
+    ShardRouter, SharedNetwork, SiteId, SiteMap, query_protocol_gate,
 };
 
 const FETCH_TIMEOUT: Duration = Duration::from_secs(2);
@@ -101,6 +101,10 @@ impl Membership {
         Self { runtime, network, layout }
     }
 
+    pub fn get_protocol_gate(&self) -> &ProtocolGate {
+        self.network.get_protocol_gate()
+    }
+
     /// The newest known map of `site`. In a new process that is version 0 until a node has answered.
     pub fn get_map(&self, site: SiteId) -> Rc<SiteMap> {
         self.access_site(site, |known| {
@@ -156,8 +160,7 @@ impl Membership {
             self.runtime.spawn(async move {
                 if source.node.site != site && membership.network.get_map_cache().own_site.get() == Some(site) {
                     membership.fetch_added_nodes(source, site).await;
-                } else if membership.fetch_map(source, site).await && !membership.network.get_protocol_gate().is_open()
-                {
+                } else if membership.fetch_map(source, site).await && !membership.get_protocol_gate().is_open() {
                     query_protocol_gate(&*membership.network, source).await;
                 }
                 membership.network.get_map_cache().pending_sources.borrow_mut().remove(&source);
@@ -222,7 +225,7 @@ impl Membership {
         let membership = self.clone();
         let handler = move |Request { payload, responder, .. }| {
             if payload.is_empty() {
-                return responder(Ok(encode(&membership.network.get_protocol_gate().is_open())));
+                return responder(Ok(encode(&membership.get_protocol_gate().is_open())));
             }
             let request = decode::<(SiteId, u64)>(&payload).ok();
             let reply =

@@ -16,6 +16,7 @@
 //! | 11, segment | the offset up to which this segment, which can still grow, is indexed |
 //! | 12, segment | the offsets of the records for which the other replicas have not been probed |
 //! | 13 | whether the node has lost records since the site's last audit |
+//! | 14, chunk id | nothing; the chunk's record was in a segment that is missing, and the node has not stored it again |
 //!
 //! A checkpoint is atomic, and the rows of a record are written together with rows 1, 5 and 11. So recovery restores them by
 //! indexing what follows rows 1 and 11, and the segments without a row 5. Rows 3 are a cache, which a crash may shorten.
@@ -56,6 +57,7 @@ const MAP_KEY: [u8; 1] = [10];
 const OPEN_PREFIX: u8 = 11;
 const UNPROBED_PREFIX: u8 = 12;
 const LOSS_KEY: [u8; 1] = [13];
+const MISSING_PREFIX: u8 = 14;
 /// Bounds the rows in memory, and the segment bytes that recovery reads.
 const CHECKPOINT_INTERVAL: Duration = Duration::from_secs(5);
 
@@ -125,6 +127,10 @@ fn encode_record_key(chunk: &ChunkId) -> [u8; 1 + ChunkId::ENCODED_BYTES] {
     key
 }
 
+fn encode_missing_key(chunk: &ChunkId) -> Vec<u8> {
+    encode_key(MISSING_PREFIX, &[&chunk.to_bytes()])
+}
+
 fn encode_complete_key(subtree: &Subtree) -> Vec<u8> {
     encode_key(COMPLETE_PREFIX, &[&subtree.chunk.to_bytes(), &[subtree.height]])
 }
@@ -148,6 +154,8 @@ pub struct Index {
     epoch: Cell<u64>,
     /// The epoch that a checkpoint of [`Self::store_epoch`] has made durable.
     stored_epoch: Mutex<Option<u64>>,
+    /// False only if there is no row 14.
+    has_missing_records: Cell<bool>,
     changed: Notify,
     /// Checkpoints must not overlap. One that its caller has stopped waiting for remains here.
     checkpoint: Mutex<Option<LocalBoxFuture<'static, io::Result<()>>>>,
@@ -171,7 +179,9 @@ impl Index {
             }
         }
         let epoch = Cell::new(table.get(&EPOCH_KEY).and_then(|value| decode(&value).ok()).unwrap_or(0));
+        let missing_rows = table.scan(&KeyRange::with_prefix([MISSING_PREFIX]), ScanLimit::with_row_count(1));
         let index = Self {
+            has_missing_records: Cell::new(!missing_rows.is_empty()),
             database,
             table,
             epoch,
@@ -234,6 +244,16 @@ impl Index {
         self.put_row(&LOSS_KEY, &has_loss);
     }
 
+    /// Whether `chunk` can return with a disk that this node lacks.
+    pub fn is_record_missing(&self, chunk: &ChunkId) -> bool {
+        self.has_missing_records.get() && self.table.get(&encode_missing_key(chunk)).is_some()
+    }
+
+    pub fn mark_record_missing(&self, chunk: &ChunkId) {
+        self.has_missing_records.set(true);
+        self.put_row(&encode_missing_key(chunk), &());
+    }
+
     pub fn find_map(&self) -> Option<SiteMap> {
         self.get_row(&MAP_KEY)
     }
@@ -291,6 +311,9 @@ impl Index {
             let compressed_length = (stored_length < chunk.length).then_some(stored_length);
             self.table.insert(encode_record_key(&chunk), RecordRow { position, epoch, compressed_length }.encode());
             self.table.insert(encode_position_key(position), chunk.to_bytes());
+            if self.is_record_missing(&chunk) {
+                self.delete_row(&encode_missing_key(&chunk));
+            }
         }
         let byte_count: u64 = records.iter().map(RecordLocation::get_byte_count).sum();
         self.update_segment(last.position.segment, |usage| {

@@ -217,6 +217,7 @@ impl ChunkServer {
             Request::Copy { chunk, .. } | Request::CheckPeers { chunk } | Request::CheckSources { chunk } => {
                 chunk.is_valid()
             }
+            Request::CheckMissing { chunk } => chunk.is_valid(),
             Request::Probe { chunks, .. } => chunks.len() <= MAX_BATCH_LENGTH && chunks.iter().all(ChunkId::is_valid),
             Request::Ensure { subtrees, purpose, .. } => {
                 let max_height = if purpose.is_read() { 0 } else { MAX_HEIGHT };
@@ -303,7 +304,10 @@ impl ChunkServer {
             }
             Request::GetStatus => Reply::Status(self.get_status()),
             Request::ListLinks => Reply::Links(self.wan.list_link_statuses()),
-            Request::GetState => Reply::State(NodeState {
+            Request::CheckMissing { chunk } if self.store.index.is_record_missing(&chunk) => {
+                Reply::Failed(ChunkError::Unavailable)
+            }
+            Request::GetState | Request::CheckMissing { .. } => Reply::State(NodeState {
                 incarnation: self.incarnation,
                 change_count: self.store.get_added_count()
                     + self.leases.expire_leases(self.runtime.get_monotonic_time()),

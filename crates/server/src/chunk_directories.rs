@@ -1,5 +1,6 @@
 //! The further disks of a node. Each is a [data directory](crate::data_directory) that has only `chunks/`.
 
+use std::io;
 use std::path::PathBuf;
 use std::sync::Arc;
 
@@ -15,14 +16,19 @@ pub(crate) struct ChunkDirectory {
     _directory: DataDirectory,
 }
 
-/// Omits a directory whose disk fails, and tells `monitor`. One that belongs to another node or process is an error.
+/// Omits a directory whose disk fails or is not mounted, and tells `monitor`. One that belongs to another node or process is an error.
 pub(crate) fn open_chunk_directories(
     paths: &[PathBuf],
     identity: &NodeIdentity,
     monitor: &Arc<DiskMonitor>,
 ) -> Result<Vec<ChunkDirectory>, ServerError> {
-    let open_directory = |path| {
-        let directory = DataDirectory::open(path, identity)?;
+    let open_directory = |path: &PathBuf| {
+        let directory = DataDirectory::open(path, identity).map_err(|error| match error {
+            ServerError::DataDirectory { .. } if !path.exists() => attach_path(path)(io::Error::other(
+                "it does not exist and cannot be created; mount its disk, or create it for the node's user",
+            )),
+            error => error,
+        })?;
         let [segments_path, _] = directory.get_loop_paths(Plane::Data, 0);
         let disk = HostDisk::open(&segments_path).map_err(attach_path(&segments_path))?;
         Ok(ChunkDirectory { disk: monitor.watch_disk(DiskRole::Chunks, disk), _directory: directory })

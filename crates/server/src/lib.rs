@@ -16,6 +16,8 @@ mod planes;
 #[cfg(feature = "production")]
 mod production;
 mod protocol_upgrade;
+#[cfg(feature = "production")]
+mod restart;
 mod scrub;
 #[cfg(feature = "production")]
 mod shutdown;

@@ -5,15 +5,13 @@
 use std::fs::File;
 use std::future::pending;
 use std::io::ErrorKind;
-use std::os::unix::process::CommandExt;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::path::PathBuf;
 use std::pin::pin;
-use std::process::Command;
 use std::rc::Rc;
 use std::sync::Arc;
+use std::thread;
 use std::time::Duration;
-use std::{env, thread};
 
 use futures_util::future::{Either, select};
 use pandofs_cluster_config::{ClusterConfig, ClusterDirectory, NodeConfig};
@@ -28,6 +26,7 @@ use tokio::sync::{Barrier, SetOnce};
 use crate::chunk_directories::{ChunkDirectory, open_chunk_directories};
 use crate::data_directory::{DataDirectory, NodeIdentity, attach_path};
 use crate::planes::create_engine_options;
+use crate::restart::{restart_process, start_restart_thread};
 use crate::shutdown::shut_down_on_sigterm;
 use crate::{DiskMonitor, DiskRole, LoopResources, NodeOptions, ServerError, start_data_plane, start_metadata_loop};
 
@@ -37,6 +36,7 @@ const STACK_BYTES: usize = 8 << 20;
 /// Runs `node` until one of its event loops fails. Succeeds after SIGTERM.
 pub fn run_node(cluster: &ClusterDirectory, node: NodeId) -> Result<(), ServerError> {
     cluster.get_credential_files(Role::Node(node)).check_certificate().map_err(HostError::from)?;
+    start_restart_thread().map_err(|error| ServerError::Stopped(format!("cannot start a thread: {error}")))?;
     let identity = NodeIdentity::load(cluster, node)?;
     let directory = DataDirectory::open(&cluster.get_data_directory(node), &identity)?;
     let (disk_monitor, paths) = (Arc::default(), cluster.list_chunk_directories(node));
@@ -174,16 +174,6 @@ async fn store_protocol_marker(runtime: SharedRuntime, gate: ProtocolGate, path:
         Err(error) if error.kind() == ErrorKind::AlreadyExists => {}
         Err(error) => tracing::warn!("cannot record protocol version {NEWEST_PROTOCOL_VERSION}: {error}"),
     }
-}
-
-/// Runs the program again under the same process id, so no supervisor is needed. Returns only if that fails.
-fn restart_process() {
-    tracing::error!("the node restarts to rebuild a damaged table");
-    // After a package upgrade, the running program has no path. The link would change the name of the process.
-    let program = env::current_exe().ok().filter(|path| path.exists()).unwrap_or_else(|| "/proc/self/exe".into());
-    let mut arguments = env::args_os();
-    let error = Command::new(program).arg0(arguments.next().unwrap_or_default()).args(arguments).exec();
-    tracing::error!("cannot restart the node: {error}");
 }
 
 /// The event loops divide the node's limits on memory and log size between them.

@@ -63,13 +63,21 @@ def run_case(name: str, skip_reason: str | None) -> CaseResult:
     return CaseResult(name, process.returncode, process.stdout.strip(), time.monotonic() - start)
 
 
-def classify_status(status: int, is_expected_failure: bool) -> str:
+def has_verdict(output: str) -> bool:
+    """False if the script has ended in its timeout or in an exception, and so has not checked its outcome."""
+    return "Traceback (most recent call last)" not in output and ": no result within " not in output
+
+
+def classify_result(result: CaseResult, is_expected_failure: bool) -> str:
     """An expected failure that passes is no error, because some bugs do not show in every run."""
+    status = result.status
     if status == SKIP_STATUS:
         return "FAILED" if "PANDOFS_FORBID_SKIPS" in os.environ else "skipped"
+    if status == 0:
+        return "unexpected pass" if is_expected_failure else "passed"
     if is_expected_failure:
-        return "unexpected pass" if status == 0 else "expected failure"
-    return "passed" if status == 0 else "FAILED"
+        return "expected failure" if has_verdict(result.output) else "expected failure without a verdict"
+    return "FAILED"
 
 
 def parse_arguments() -> argparse.Namespace:
@@ -99,7 +107,7 @@ def main() -> int:
     try:
         for future in as_completed([executor.submit(run_case, name, skip_reason) for name in names]):
             result = future.result()
-            outcome = classify_status(result.status, result.name in expected_failures)
+            outcome = classify_result(result, result.name in expected_failures)
             counts[outcome] += 1
             details = result.output if outcome == "FAILED" else result.output.rpartition("\n")[2]
             print(f"{result.name}: {outcome} in {result.seconds:.0f} s", flush=True)
@@ -107,7 +115,10 @@ def main() -> int:
                 print(f"    {details}", flush=True)
     finally:
         executor.shutdown(cancel_futures=True)
-    print(f"expected failures: {counts['expected failure']}; unexpected passes: {counts['unexpected pass']}")
+    print(
+        f"expected failures: {counts['expected failure']}, and {counts['expected failure without a verdict']} without a verdict;",
+        f"unexpected passes: {counts['unexpected pass']}",
+    )
     print(f"cases: {counts['passed']} passed, {counts['FAILED']} failed, {counts['skipped']} skipped")
     return 1 if counts["FAILED"] else 0
 

@@ -234,23 +234,26 @@ impl PageReader {
             && !self.can_return(page).await
     }
 
-    /// Whether `page` can be on a dead node or an absent disk. A stored page has a quorum of replicas, so one node that is silent
-    /// or has lost its index cannot hide it.
+    /// Whether `page` can be on a dead node or an absent disk. A stored page has a quorum of replicas, so one silent node hides it
+    /// only if another is silent too, or has lost data.
     async fn can_return(&self, page: ChunkId) -> bool {
         let Replicas { membership, site, rpc, .. } = &*self.replicas;
         let request = match membership.get_protocol_gate().is_open() {
             true => Request::CheckMissing { chunk: page },
             false => Request::GetState,
         };
-        let count_hidden_replicas = async |node| match rpc.check_suspect(node) {
-            true => 1,
-            false => match self.replicas.send_query(node, &request).await {
-                Some((Reply::State(state), _)) => usize::from(state.has_lost_data),
-                Some(_) => QUORUM,
-                None => 1,
-            },
+        let query_node = async |node| match rpc.check_suspect(node) {
+            true => None,
+            false => self.replicas.send_query(node, &request).await,
         };
-        let counts = join_all(list_members(membership, *site).into_iter().map(count_hidden_replicas)).await;
-        counts.into_iter().sum::<usize>() >= QUORUM
+        let (mut silent_count, mut emptied_count) = (0, 0);
+        for reply in join_all(list_members(membership, *site).into_iter().map(query_node)).await {
+            match reply {
+                Some((Reply::State(state), _)) => emptied_count += usize::from(state.has_lost_data),
+                Some(_) => return true,
+                None => silent_count += 1,
+            }
+        }
+        silent_count > 0 && silent_count + emptied_count >= QUORUM
     }
 }

@@ -7,7 +7,8 @@ Found by a model tester.
 - **Cause.** A manifest page that no running node held counted as never fetched, so its children were not marked. Dead nodes were
   not asked, and a node that had started without a disk was believed.
 - **Fix.** A node keeps a row for each chunk of a missing segment until it stores that chunk again. A page is absent only if no
-  node has such a row, and at most one member is silent or has lost its index. Otherwise the round fails, and frees nothing.
+  node has such a row, and no member is silent beside a second that is silent or has lost data.
+  Otherwise the round fails, and frees nothing.
 - **Cost.** Collection waits while two members are dead and some referenced page is unreadable everywhere. A page that is really
   lost stops it until the snapshots that refer to it are deleted.
 - **Test.** `collection_frees_snapshot_data_beside_stopped_nodes` and `collection_keeps_snapshot_data_beside_absent_disks` in

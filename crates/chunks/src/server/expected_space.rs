@@ -7,7 +7,8 @@ use std::time::Duration;
 
 use crate::protocol::SweepOrder;
 
-/// A wait ends this long after its start, or after the last round that has freed chunks or found evictable ones.
+/// A wait ends this long after its start, or after the last round that has found evictable chunks. Freed chunks do not extend
+/// it, because small deletions can go on for ever without making room.
 const PROGRESS_TIMEOUT: Duration = Duration::from_secs(120);
 /// With this much space, the disks are no longer full.
 const MIN_RECOVERED_BYTES: u64 = 4 << 20;
@@ -45,7 +46,7 @@ impl ExpectedSpace {
     pub fn record_sweep(&mut self, order: &SweepOrder, has_freed: bool, has_deferred: bool, now: Duration) -> bool {
         self.has_evictable_chunks =
             order.has_evictable_chunks || self.has_evictable_chunks && self.state != State::HasSpace;
-        if has_freed || order.has_evictable_chunks {
+        if has_freed && self.state == State::Exhausted || order.has_evictable_chunks {
             self.deadline = now + PROGRESS_TIMEOUT;
         }
         let may_free_more = has_deferred || order.has_temporary_references || order.has_evictable_chunks;
@@ -117,7 +118,17 @@ mod tests {
     }
 
     #[test]
-    fn only_freed_or_evictable_chunks_extend_the_wait() {
+    fn freed_chunks_do_not_extend_a_wait_but_start_the_next_one() {
+        let mut space = ExpectedSpace::default();
+        assert!(space.should_defer_write(true, 0, START));
+        space.record_sweep(&create_order(1, false, true), true, false, PROGRESS_TIMEOUT / 2);
+        assert!(!space.should_defer_write(true, 1, PROGRESS_TIMEOUT));
+        space.record_sweep(&create_order(2, false, true), true, false, PROGRESS_TIMEOUT);
+        assert!(space.should_defer_write(true, 2, PROGRESS_TIMEOUT));
+    }
+
+    #[test]
+    fn evictable_chunks_extend_the_wait() {
         let mut space = ExpectedSpace::default();
         assert!(space.should_defer_write(true, 0, START));
         space.record_sweep(&create_order(1, false, true), false, true, PROGRESS_TIMEOUT / 2);

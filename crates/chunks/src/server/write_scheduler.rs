@@ -16,6 +16,8 @@ const MIN_LANE_BYTES: u64 = 2 * MAX_CHUNK_BYTES as u64;
 const MIN_PARALLEL_SPACE_BYTES: u64 = 64 << 20;
 /// After a failed write, a disk gets none for this long, unless all others have failed too.
 const RETRY_DELAY: Duration = Duration::from_secs(10);
+/// One of several disks gets no further write while one has taken this long, and the others repeat that one.
+pub const HUNG_WRITE_TIMEOUT: Duration = Duration::from_secs(5);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Lane {
@@ -57,6 +59,10 @@ impl DiskState {
         self.writes.iter().flatten().map(|write| write.large_bytes).sum()
     }
 
+    fn is_hung(&self, now: Duration) -> bool {
+        self.writes.iter().flatten().any(|write| now >= write.start_time + HUNG_WRITE_TIMEOUT)
+    }
+
     fn find_offer(&self, disk_index: usize, now: Duration) -> Option<Offer> {
         let has_space = self.available_bytes.is_some_and(|bytes| bytes >= MIN_PARALLEL_SPACE_BYTES);
         let lane_count = if has_space { LANE_COUNT } else { 1 };
@@ -80,9 +86,15 @@ impl WriteScheduler {
 
     /// The offer of the disk with the most space, among those that can take some of the waiting chunks now.
     pub fn find_offer(&self, now: Duration, has_small_chunks: bool, has_large_chunks: bool) -> Option<Offer> {
-        let first_retry_time = self.0.iter().map(|disk| disk.retry_time).min()?.max(now);
-        let disks = self.0.iter().enumerate().filter(|(_, disk)| disk.retry_time <= first_retry_time);
+        let disks = self.0.iter().enumerate().filter(|(_, disk)| self.0.len() == 1 || !disk.is_hung(now));
+        let first_retry_time = disks.clone().map(|(_, disk)| disk.retry_time).min()?.max(now);
+        let disks = disks.filter(|(_, disk)| disk.retry_time <= first_retry_time);
+        // The first disk also holds the metadata, so it must not fill up while another is only busy.
+        let max_available_bytes = disks.clone().filter_map(|(_, disk)| disk.available_bytes).max().unwrap_or(0);
         disks
+            .filter(|(index, disk)| {
+                *index > 0 || disk.available_bytes.is_none_or(|bytes| bytes >= max_available_bytes / 2)
+            })
             .filter_map(|(index, disk)| disk.find_offer(index, now))
             .filter(|offer| {
                 has_small_chunks && offer.accepts_small_chunks || has_large_chunks && offer.large_byte_limit > 0

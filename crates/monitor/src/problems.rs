@@ -68,7 +68,7 @@ struct NodeRule {
     action: &'static str,
 }
 
-const NODE_RULES: [NodeRule; 10] = [
+const NODE_RULES: [NodeRule; 11] = [
     NodeRule {
         severity: Degraded,
         description: "no answer",
@@ -80,6 +80,12 @@ const NODE_RULES: [NodeRule; 10] = [
         description: "dead or not started",
         is_affected: |node, _| node.state == NodeState::Unreachable && node.membership == Membership::Dead,
         action: "Start the node, or replace it with `pandofs node add` and `pandofs node remove`.",
+    },
+    NodeRule {
+        severity: Degraded,
+        description: "answers this machine, but its site counts it as dead",
+        is_affected: |node, _| node.state == NodeState::Up && node.membership == Membership::Dead,
+        action: "If this lasts, check that the other nodes reach the addresses that `pandofs node add` has registered.",
     },
     NodeRule {
         severity: Degraded,
@@ -228,6 +234,13 @@ fn list_site_problems(site: &SiteReport, now: f64) -> Vec<Problem> {
         let action =
             "Wait while they move. If this lasts, start or add nodes until three racks have one with free space.";
         problems.push(create_problem(Healthy, description, action));
+    }
+    let rackless_nodes = site.nodes.iter().filter(|node| node.membership == Membership::Active && node.rack.is_none());
+    let rackless_names = format_names(rackless_nodes.map(|node| &node.name));
+    if !rackless_names.is_empty() && site.nodes.iter().any(|node| node.rack.is_some()) {
+        let description = format!("file data ignores all racks, because these nodes have none: {rackless_names}");
+        let action = "Give each of them a rack in its cluster file, and restart it.";
+        problems.push(create_problem(Degraded, description, action));
     }
     if site.is_importing {
         let description = "fetches the file data of its import, so it protects no other site yet".into();

@@ -208,14 +208,18 @@ impl HostNetwork {
     /// `None` if the node is neither in the cluster file nor in a known map, or another has its address.
     fn find_peer(&self, destination: LoopAddress, channel: Channel, plane: Plane) -> Option<Rc<Peer>> {
         let (node, key) = (destination.node, (destination, channel));
-        if let Some(peer) = self.peers.borrow().get(&key) {
-            return Some(peer.clone());
-        }
-        if self.config.is_replaced(node) {
+        let known_peer = self.peers.borrow().get(&key).cloned();
+        if known_peer.as_ref().is_some_and(|peer| peer.is_connected()) {
+            return known_peer;
+        } else if known_peer.is_none() && self.config.is_replaced(node) {
             return None;
         }
         let mapped = self.map_cache.find_addresses(node);
         let address = self.config.find_address(node, plane).or_else(|| Some(mapped.as_ref()?.get_address(plane)))?;
+        // A repeated `node add` can correct an address.
+        if known_peer.as_ref().is_some_and(|peer| peer.address == address) {
+            return known_peer;
+        }
         let gateway = self.find_wan_source(node).and_then(|site| self.config.sites[site.to_index()].gateway.as_deref());
         let preamble = gateway.map(|_| GatewayPreamble { node, plane });
         let idle_timeout = match key {
@@ -238,7 +242,7 @@ impl HostNetwork {
             connect_limit,
         };
 
-        let (peer, handshaker) = (Rc::new(Peer::default()), self.handshaker.clone());
+        let (peer, handshaker) = (Rc::new(Peer::new(address)), self.handshaker.clone());
         let (connector, timer) = (peer.clone(), peer.clone());
         self.spawn_task(async move { connector.maintain_connection(handshaker, route).await });
         self.spawn_task(async move { timer.calls.expire_calls().await });

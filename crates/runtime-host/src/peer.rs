@@ -48,6 +48,8 @@ pub(crate) struct Route {
 pub(crate) struct Peer {
     pub queue: SendQueue,
     pub calls: PendingCalls,
+    /// That of the node, also behind a gateway.
+    pub address: String,
     is_connected: Cell<bool>,
     is_unreachable: Cell<bool>,
     has_refused_request: Cell<bool>,
@@ -55,6 +57,10 @@ pub(crate) struct Peer {
 }
 
 impl Peer {
+    pub fn new(address: &str) -> Self {
+        Self { address: address.into(), ..Self::default() }
+    }
+
     /// Whether a request can be queued.
     pub fn admit_request(&self) -> bool {
         self.was_used.set(true);

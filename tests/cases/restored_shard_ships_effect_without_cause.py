@@ -21,7 +21,7 @@ def run_on_nodes(cluster: Cluster, command: str, nodes: Sequence[str]) -> None:
         cluster.run_dev(command, node)
 
 
-def check_restored_shard(work_directory: Path, is_alone: bool = False, mount_count: int = 1) -> Result:
+def check_restored_shard(work_directory: Path, is_alone: bool = False, mount_count: int = 1, is_mount_idle: bool = False) -> Result:
     cluster = Cluster(work_directory, f"--sites 2 --nodes 9 --shards 2 --wan none --mounts {mount_count}")
     result = cluster.get_mount("austin", mount_count - 1) / "result"
     austin, munich = cluster.get_mount("austin"), cluster.get_mount("munich")
@@ -56,7 +56,7 @@ def check_restored_shard(work_directory: Path, is_alone: bool = False, mount_cou
         run_command("rm", "-r", cluster.directory / "data" / node)
         (work_directory / node).rename(cluster.directory / "data" / node)
     run_on_nodes(cluster, "node start", ROOT_SHARD_NODES + TOPOLOGY_NODES)
-    if mount_count > 1:
+    if mount_count > 1 and not is_mount_idle:
         assert wait_until(lambda: cluster.get_status()["sites"][0]["healthy"], 30)
         run_command("touch", result.with_name("later"), check=False)
     if wait_until(lambda: cluster.get_status()["sites"][0]["restored_sites"] == ["austin"], 15):

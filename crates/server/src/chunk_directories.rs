@@ -1,15 +1,24 @@
 //! The further disks of a node. Each is a [data directory](crate::data_directory) that has only `chunks/`.
+//!
+//! The file `mount-points.toml` in the node's own data directory maps each of them to the mount point below which it was last
+//! opened. A new directory below another one is not created, because its disk would later be mounted over it.
 
-use std::io;
-use std::path::PathBuf;
+use std::collections::BTreeMap;
+use std::os::unix::fs::MetadataExt;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::{fs, io};
 
 use pandofs_runtime::disk::Disk;
 use pandofs_runtime_host::HostDisk;
 use pandofs_transport::Plane;
 
-use crate::data_directory::{DataDirectory, NodeIdentity, attach_path};
+use crate::data_directory::{DataDirectory, NodeIdentity, attach_path, has_identity};
 use crate::{DiskMonitor, DiskRole, ServerError};
+
+const MOUNT_POINTS_FILE_NAME: &str = "mount-points.toml";
+
+type MountPoints = BTreeMap<String, String>;
 
 pub(crate) struct ChunkDirectory {
     pub disk: Arc<dyn Disk>,
@@ -18,11 +27,23 @@ pub(crate) struct ChunkDirectory {
 
 /// Omits a directory whose disk fails or is not mounted, and tells `monitor`. One that belongs to another node or process is an error.
 pub(crate) fn open_chunk_directories(
+    data_directory: &DataDirectory,
     paths: &[PathBuf],
     identity: &NodeIdentity,
     monitor: &Arc<DiskMonitor>,
 ) -> Result<Vec<ChunkDirectory>, ServerError> {
-    let open_directory = |path: &PathBuf| {
+    let stored_text = data_directory.read_file(MOUNT_POINTS_FILE_NAME);
+    let stored: MountPoints = stored_text.and_then(|text| toml::from_str(&text).ok()).unwrap_or_default();
+    let mut mount_points = MountPoints::new();
+    let mut open_directory = |path: &PathBuf| {
+        let (key, mount_point) = (path.display().to_string(), find_mount_point(path));
+        if let Some(expected) = stored.get(&key) {
+            mount_points.insert(key.clone(), expected.clone());
+            if *expected != mount_point && !has_identity(path) {
+                let cause = format!("it has no data, and no disk is mounted at {expected}");
+                return Err(attach_path(path)(io::Error::other(cause)));
+            }
+        }
         let directory = DataDirectory::open(path, identity).map_err(|error| match error {
             ServerError::DataDirectory { .. } if !path.exists() => attach_path(path)(io::Error::other(
                 "it does not exist and cannot be created; mount its disk, or create it for the node's user",
@@ -31,6 +52,7 @@ pub(crate) fn open_chunk_directories(
         })?;
         let [segments_path, _] = directory.get_loop_paths(Plane::Data, 0);
         let disk = HostDisk::open(&segments_path).map_err(attach_path(&segments_path))?;
+        mount_points.insert(key, mount_point);
         Ok(ChunkDirectory { disk: monitor.watch_disk(DiskRole::Chunks, disk), _directory: directory })
     };
     let mut directories = Vec::new();
@@ -43,7 +65,27 @@ pub(crate) fn open_chunk_directories(
             result => directories.push(result?),
         }
     }
+    if mount_points != stored {
+        let text = toml::to_string(&mount_points).expect("a map of strings is a table");
+        if let Err(error) = data_directory.replace_file(MOUNT_POINTS_FILE_NAME, &text) {
+            tracing::warn!("cannot write {MOUNT_POINTS_FILE_NAME}: {error}");
+        }
+    }
     Ok(directories)
+}
+
+/// The top of the file system that holds `path`, or would hold it.
+fn find_mount_point(path: &Path) -> String {
+    let existing = path.ancestors().find_map(|ancestor| ancestor.canonicalize().ok()).unwrap_or_default();
+    let find_device = |path: &Path| fs::metadata(path).ok().map(|metadata| metadata.dev());
+    let device = find_device(&existing);
+    existing
+        .ancestors()
+        .take_while(|ancestor| find_device(ancestor) == device)
+        .last()
+        .unwrap_or(path)
+        .display()
+        .to_string()
 }
 
 #[cfg(test)]
@@ -58,10 +100,11 @@ mod tests {
         let layout = Layout::create_uniform(&["austin"], 3, 4);
         let identity = NodeIdentity { cluster_id: "first".into(), node_name: "austin-0".into(), layout };
         std::fs::write(root.path().join("file"), "").unwrap();
+        let own = DataDirectory::open(&root.path().join("data"), &identity).unwrap();
         let [failed, intact] = ["file/disk", "disk"].map(|name| root.path().join(name));
-        assert_eq!(open_chunk_directories(&[failed, intact.clone()], &identity, &monitor).unwrap().len(), 1);
+        assert_eq!(open_chunk_directories(&own, &[failed, intact.clone()], &identity, &monitor).unwrap().len(), 1);
         assert!(monitor.get_health().failures[&DiskRole::Chunks].contains("file/disk"));
-        let error = open_chunk_directories(&[intact.clone(), intact], &identity, &monitor).err().unwrap();
+        let error = open_chunk_directories(&own, &[intact.clone(), intact], &identity, &monitor).err().unwrap();
         assert!(error.to_string().contains("is using it"), "{error}");
     }
 }

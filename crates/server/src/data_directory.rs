@@ -5,6 +5,7 @@
 //! | `lock` | Empty; locked by the running process |
 //! | `identity.toml` | `format_version`, `cluster_id`, `node_name` and the `layout` at the last start |
 //! | `revocations.crl` | The newest revocation list that the node has learned, if any |
+//! | `mount-points.toml` | See `chunk_directories` |
 //! | `protocol-5` | Empty; exists once the node has learned that all nodes speak that protocol version |
 //! | `log/`, `metadata/` | The Raft log and the engine of the first metadata event loop |
 //! | `log-N/`, `metadata-N/` | Those of each further loop |
@@ -29,7 +30,6 @@ use crate::ServerError;
 const FORMAT_VERSION: u32 = 5;
 const LOCK_FILE_NAME: &str = "lock";
 const IDENTITY_FILE_NAME: &str = "identity.toml";
-const TEMPORARY_FILE_NAME: &str = "identity.toml.new";
 
 #[derive(Serialize, Deserialize)]
 struct IdentityFile<T> {
@@ -57,9 +57,14 @@ impl NodeIdentity {
 
 /// Makes the directories of the stopped `node`, which are from a backup, belong to the restored `cluster`.
 pub fn adopt_data_directory(cluster: &ClusterDirectory, node: NodeId) -> Result<(), ServerError> {
+    let chunk_directories = cluster.list_chunk_directories(node);
+    if let Some(path) = chunk_directories.iter().find(|path| !path.exists()) {
+        let reason = "it is one of the node's chunk_directories, and does not exist; restore it too, or create it empty \
+                      to continue without its file data";
+        return Err(ServerError::DataDirectory { path: path.clone(), reason: reason.into() });
+    }
     adopt_directory(cluster, node, cluster.get_data_directory(node))?;
-    let mut paths =
-        cluster.list_chunk_directories(node).into_iter().filter(|path| path.join(IDENTITY_FILE_NAME).exists());
+    let mut paths = chunk_directories.into_iter().filter(|path| has_identity(path));
     paths.try_for_each(|path| adopt_directory(cluster, node, path))
 }
 
@@ -132,6 +137,15 @@ impl DataDirectory {
         self.path.join(format!("protocol-{NEWEST_PROTOCOL_VERSION}"))
     }
 
+    pub fn read_file(&self, name: &str) -> Option<String> {
+        fs::read_to_string(self.path.join(name)).ok()
+    }
+
+    /// Atomic and durable.
+    pub fn replace_file(&self, name: &str, text: &str) -> io::Result<()> {
+        replace_file(&*HostDisk::open(&self.path)?, name, text)
+    }
+
     fn has_data(&self) -> bool {
         [Plane::Metadata, Plane::Data]
             .into_iter()
@@ -146,11 +160,20 @@ pub(crate) fn attach_path(path: &Path) -> impl FnOnce(io::Error) -> ServerError 
 
 fn write_identity(disk: &dyn Disk, identity: &NodeIdentity) -> io::Result<()> {
     let text = toml::to_string(&IdentityFile { format_version: FORMAT_VERSION, identity }).map_err(io::Error::other)?;
-    let file = disk.open_file(TEMPORARY_FILE_NAME)?;
+    replace_file(disk, IDENTITY_FILE_NAME, &text)
+}
+
+pub(crate) fn has_identity(path: &Path) -> bool {
+    path.join(IDENTITY_FILE_NAME).exists()
+}
+
+fn replace_file(disk: &dyn Disk, name: &str, text: &str) -> io::Result<()> {
+    let temporary_name = format!("{name}.new");
+    let file = disk.open_file(&temporary_name)?;
     file.set_length(0)?;
     file.write_at(text.as_bytes(), 0)?;
     file.sync_data()?;
-    disk.rename_file(TEMPORARY_FILE_NAME, IDENTITY_FILE_NAME)?;
+    disk.rename_file(&temporary_name, name)?;
     disk.sync_directory()
 }
 

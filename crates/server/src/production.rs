@@ -40,7 +40,7 @@ pub fn run_node(cluster: &ClusterDirectory, node: NodeId) -> Result<(), ServerEr
     let identity = NodeIdentity::load(cluster, node)?;
     let directory = DataDirectory::open(&cluster.get_data_directory(node), &identity)?;
     let (disk_monitor, paths) = (Arc::default(), cluster.list_chunk_directories(node));
-    let chunk_directories = open_chunk_directories(&paths, &identity, &disk_monitor)?;
+    let chunk_directories = open_chunk_directories(&directory, &paths, &identity, &disk_monitor)?;
     cluster.load_revocation_file(&cluster.get_data_directory(node)).map_err(HostError::from)?;
     if directory.get_protocol_marker_path().exists() {
         cluster.load_protocol_gate().map_err(HostError::from)?.open();

@@ -17,6 +17,7 @@
 //! | 12, segment | the offsets of the records for which the other replicas have not been probed |
 //! | 13 | whether the node has lost records since the site's last audit |
 //! | 14, chunk id | nothing; the chunk's record was in a segment that is missing, and the node has not stored it again |
+//! | 15, segment | the offset from which its recovery has met an unreadable sector, so it can have records that are not indexed |
 //!
 //! A checkpoint is atomic, and the rows of a record are written together with rows 1, 5 and 11. So recovery restores them by
 //! indexing what follows rows 1 and 11, and the segments without a row 5. Rows 3 are a cache, which a crash may shorten.
@@ -58,6 +59,7 @@ const OPEN_PREFIX: u8 = 11;
 const UNPROBED_PREFIX: u8 = 12;
 const LOSS_KEY: [u8; 1] = [13];
 const MISSING_PREFIX: u8 = 14;
+const UNREAD_PREFIX: u8 = 15;
 /// Bounds the rows in memory, and the segment bytes that recovery reads.
 const CHECKPOINT_INTERVAL: Duration = Duration::from_secs(5);
 
@@ -349,6 +351,19 @@ impl Index {
         self.list_segment_rows(OPEN_PREFIX)
     }
 
+    /// The offset from which `segment` can have records that the disk has failed to read.
+    pub fn find_unread_offset(&self, segment: u64) -> Option<u64> {
+        self.get_row(&encode_segment_key(UNREAD_PREFIX, segment))
+    }
+
+    pub fn set_unread_offset(&self, segment: u64, offset: Option<u64>) {
+        let key = encode_segment_key(UNREAD_PREFIX, segment);
+        match offset {
+            Some(offset) => self.put_row(&key, &offset),
+            None => self.delete_row(&key),
+        }
+    }
+
     /// Returns whether `chunk` had a record.
     pub fn remove_record(&self, chunk: &ChunkId) -> bool {
         self.find_record(chunk).inspect(|row| self.remove_records(&[(*chunk, *row)])).is_some()
@@ -408,7 +423,7 @@ impl Index {
     }
 
     pub fn remove_segment(&self, segment: u64) {
-        for prefix in [SEGMENT_PREFIX, OPEN_PREFIX, UNPROBED_PREFIX] {
+        for prefix in [SEGMENT_PREFIX, OPEN_PREFIX, UNPROBED_PREFIX, UNREAD_PREFIX] {
             self.delete_row(&encode_segment_key(prefix, segment));
         }
     }

@@ -37,7 +37,7 @@ pub async fn run_scrub(store: Rc<Store>, repair: Rc<Repair>, balancer: Rc<Balanc
     }
 }
 
-/// Verifies a disk on which a write has failed, so that the other disks take the chunks that it has lost.
+/// Verifies a disk on which a read or a write has failed, so that the other disks take the chunks that it has lost.
 pub async fn check_failed_disks(store: Rc<Store>, repair: Rc<Repair>) {
     let (pacer, mut next_times) = (RefCell::new(BackgroundPacer::new(REPAIR_BYTES_PER_SECOND)), BTreeMap::new());
     while store.disks.get_count() > 1 {

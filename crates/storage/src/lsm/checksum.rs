@@ -20,9 +20,13 @@ pub(crate) fn create_corruption_error(subject: impl std::fmt::Display) -> io::Er
     io::Error::new(io::ErrorKind::InvalidData, format!("{subject} is corrupt"))
 }
 
-/// Whether `error`, from a read, means that the stored bytes are wrong or lost.
+/// Whether `error`, from a read, means that the stored bytes are wrong or can be lost.
 pub(crate) fn is_damage(error: &io::Error) -> bool {
+    matches!(error.kind(), io::ErrorKind::InvalidData | io::ErrorKind::UnexpectedEof) || is_device_error(error)
+}
+
+/// Whether `error` can come from a bad sector, and also from a device that fails all reads for a while.
+pub(crate) fn is_device_error(error: &io::Error) -> bool {
     // File systems report a bad sector as `EIO`, and a failed checksum of their own as `EBADMSG` or `EUCLEAN`.
-    matches!(error.kind(), io::ErrorKind::InvalidData | io::ErrorKind::UnexpectedEof)
-        || matches!(error.raw_os_error(), Some(libc::EIO | libc::EBADMSG | libc::EUCLEAN))
+    matches!(error.raw_os_error(), Some(libc::EIO | libc::EBADMSG | libc::EUCLEAN))
 }

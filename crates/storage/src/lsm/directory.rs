@@ -4,14 +4,15 @@
 //! |---|---|
 //! | `manifest` | the format version as a little-endian `u32`, the encoded [`Manifest`], checksum |
 //! | `N.run` | see `run` |
-//! | `N.damaged` | empty; the table of shard `N` could not be read |
+//! | `N.damaged` | empty; the table of shard `N` is corrupt, or has a bad sector |
+//! | `N.unreadable` | empty; the device has failed a read of that table, so the next process verifies it |
 //!
 //! A run file is durable before a manifest refers to it, and is deleted only after a durable manifest has ceased to.
 //! Neither its name nor its inode is reused, so a file-by-file copy of an open database has each run of its manifest either
 //! unchanged, or incomplete and therefore damaged.
 //!
 //! A damaged table reads as empty. Its runs stay on the disk until a checkpoint clears it, which its owner does only once
-//! it has a source for the rows.
+//! it has a source for the rows. The outage of a device is no damage, because it can hit all replicas: the engine then does not open.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -23,7 +24,7 @@ use pandofs_runtime::disk::{Disk, File};
 use pandofs_types::ShardId;
 use serde::{Deserialize, Serialize};
 
-use crate::lsm::checksum::{append_checksum, create_corruption_error, is_damage, verify_checksum};
+use crate::lsm::checksum::{append_checksum, create_corruption_error, is_damage, is_device_error, verify_checksum};
 use crate::lsm::engine::LsmOptions;
 use crate::lsm::family::Family;
 use crate::lsm::history_view::{Installation, StampSummary};
@@ -39,6 +40,7 @@ const FIRST_VERSION: u32 = 1;
 const LOCK_NAME: &str = "lock";
 const MANIFEST_NAME: &str = "manifest";
 const STAGING_NAME: &str = "manifest.new";
+const VERIFICATION_STEP_BYTES: u64 = 4 << 20;
 
 /// The stored form of [`Tables`].
 #[derive(Default, Serialize, Deserialize)]
@@ -71,6 +73,23 @@ impl fmt::Display for RunId {
 
 fn get_marker_name(shard: ShardId) -> String {
     format!("{}.damaged", shard.0)
+}
+
+fn get_unreadable_marker_name(shard: ShardId) -> String {
+    format!("{}.unreadable", shard.0)
+}
+
+/// The result is not [`is_damage`].
+fn create_manifest_error(cause: io::Error) -> io::Error {
+    io::Error::other(format!("the disk cannot read the file {MANIFEST_NAME}: {cause}"))
+}
+
+fn verify_run(run: &Run) -> io::Result<()> {
+    let mut next_block = Some(0);
+    while let Some(block_index) = next_block {
+        next_block = run.verify_blocks(block_index, VERIFICATION_STEP_BYTES)?;
+    }
+    Ok(())
 }
 
 /// Deletes an unfinished file when it is dropped, so that a failed write does not keep a full disk full.
@@ -133,6 +152,7 @@ impl Directory {
             directory.replace_manifest(&Tables::default())?;
         }
         let manifest = match directory.load_manifest() {
+            Err(error) if is_device_error(&error) => return Err(create_manifest_error(error)),
             Err(error) if is_damage(&error) => {
                 options.shards.iter().try_for_each(|&shard| directory.mark_damaged(shard, &error))?;
                 directory.replace_manifest(&Tables::default())?;
@@ -162,13 +182,20 @@ impl Directory {
     fn load_tables(&self, manifest: Manifest, shards: &[ShardId]) -> io::Result<Tables> {
         let Manifest { run_ids, discarded, installations } = manifest;
         let mut tables = Tables { discarded, ..Tables::default() };
+        let names = BTreeSet::from_iter(self.disk.list_files()?);
         for (&family, ids) in &run_ids {
             // The family of the rows precedes that of their history.
             let row_runs = tables.get_runs(Family { keys: family.keys.get_row_family(), ..family });
             let load_run = |id: &RunId| {
                 let run = match row_runs.iter().find(|run| run.id == *id) {
                     Some(run) => run.clone(),
-                    None => Arc::new(Run::load(*id, self.disk.open_file(&id.to_string())?)?),
+                    None => self.read_beside_manifest(|| {
+                        let run = Run::load(*id, self.disk.open_file(&id.to_string())?)?;
+                        if names.contains(&get_unreadable_marker_name(family.shard)) {
+                            verify_run(&run)?;
+                        }
+                        Ok(Arc::new(run))
+                    })?,
                 };
                 let view = match installations.get(id) {
                     _ if !family.keys.has_history_tags() => None,
@@ -182,6 +209,8 @@ impl Directory {
                 runs => _ = tables.runs.insert(family, runs?),
             }
         }
+        let unreadable_names = shards.iter().map(|&shard| get_unreadable_marker_name(shard));
+        unreadable_names.filter(|name| names.contains(name)).for_each(|name| remove_file(&*self.disk, &name));
         let names = BTreeSet::from_iter(self.disk.list_files()?);
         let shards = shards.iter().copied().chain(run_ids.keys().map(|family| family.shard));
         for shard in shards.filter(|&shard| names.contains(&get_marker_name(shard))) {
@@ -190,6 +219,24 @@ impl Directory {
             tables.damaged.insert(shard, families.map(|(&family, ids)| (family, ids.clone())).collect());
         }
         Ok(tables)
+    }
+
+    /// Passes on an error of the device only if it repeats between two reads of the manifest from that device.
+    fn read_beside_manifest<T>(&self, read: impl Fn() -> io::Result<T>) -> io::Result<T> {
+        let check_device = || self.disk.open_file(MANIFEST_NAME)?.read_uncached_at(1, 0);
+        match read() {
+            Err(error) if is_device_error(&error) => {
+                check_device().map_err(create_manifest_error)?;
+                read().or_else(|error| check_device().map_err(create_manifest_error).and(Err(error)))
+            }
+            result => result,
+        }
+    }
+
+    fn mark_unreadable(&self, shard: ShardId, cause: &io::Error) -> io::Result<()> {
+        tracing::error!("table {} is unreadable, and will be verified: {cause}", shard.0);
+        self.disk.open_file(&get_unreadable_marker_name(shard))?;
+        self.disk.sync_directory()
     }
 
     fn mark_damaged(&self, shard: ShardId, cause: &io::Error) -> io::Result<()> {
@@ -203,7 +250,8 @@ impl Directory {
     pub fn handle_read_error(&self, shard: ShardId, error: io::Error) -> io::Error {
         if is_damage(&error) {
             // Without the marker, the next process finds the damage again.
-            if let Err(cause) = self.mark_damaged(shard, &error) {
+            let mark = if is_device_error(&error) { Self::mark_unreadable } else { Self::mark_damaged };
+            if let Err(cause) = mark(self, shard, &error) {
                 tracing::error!("cannot record the damage of table {}: {cause}", shard.0);
             }
             (self.restart_process)();

@@ -110,7 +110,7 @@ impl AdminClient {
         let chunks = self.get_chunk_client();
         loop {
             let epochs = chunks.get_epochs();
-            chunks.retain_contents(manifests).await?;
+            chunks.repeat_fetch(|| chunks.retain_contents(manifests)).await?;
             match self.send_call(create_call(epochs)).await {
                 Err(Error::Namespace(NamespaceError::OutdatedChunks { required })) => chunks.raise_epochs(required),
                 result => return result,

@@ -29,6 +29,27 @@ impl ChunkClient {
         Some(start_time + self.outage_detector.get()?.get_call_timeout())
     }
 
+    /// Repeats `fetch`, for which a caller waits, for as long as a read would wait for a chunk that no reachable node holds.
+    pub async fn repeat_fetch<F: Future<Output = Result<(), ChunkError>>>(
+        &self,
+        fetch: impl Fn() -> F,
+    ) -> Result<(), ChunkError> {
+        let (timeout, mut deadline) = (self.options.read_timeout, None);
+        loop {
+            let start_time = self.runtime.get_monotonic_time();
+            let result = fetch().await;
+            let now = self.runtime.get_monotonic_time();
+            // A search that finds no holder is shorter, so a holder was reachable until a moment ago.
+            if now - start_time > timeout {
+                deadline = Some(now + timeout);
+            }
+            if result != Err(ChunkError::Unavailable) || now >= *deadline.get_or_insert(start_time + timeout) {
+                return result;
+            }
+            self.runtime.sleep_with_jitter(RETRY_DELAY).await;
+        }
+    }
+
     /// Repeats the write from `start_write` until it has found a quorum, or the call timeout has elapsed.
     pub(crate) async fn run_write<F: Future<Output = Result<(), ChunkError>>>(
         &self,

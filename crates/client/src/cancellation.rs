@@ -18,6 +18,8 @@ enum State {
     Pending,
     EffectStarted,
     Cancelled,
+    /// An effect has started, and the caller has been killed since. It still waits for the outcome.
+    Interrupted,
     /// An effect has started, but the caller no longer waits for its outcome.
     Abandoned,
 }
@@ -28,6 +30,9 @@ pub struct Cancellation(Rc<watch::Sender<State>>);
 impl Cancellation {
     /// Returns `false`, and cancels nothing, if an effect has started.
     pub fn cancel_calls(&self) -> bool {
+        if *self.0.borrow() == State::EffectStarted {
+            self.0.send_replace(State::Interrupted);
+        }
         self.enter_state(State::Cancelled)
     }
 
@@ -65,17 +70,26 @@ impl Client {
     }
 
     pub(crate) async fn wait_cancellably<T>(&self, wait: impl Future<Output = T>) -> Result<T, Error> {
-        self.run_until_state(State::Cancelled, wait).await.ok_or(Error::Cancelled)
+        self.run_until_state(|state| state == State::Cancelled, wait).await.ok_or(Error::Cancelled)
+    }
+
+    /// Runs `wait`, which has no effect, unless the caller is killed. It is for a call that can end between its effects.
+    pub async fn wait_unless_interrupted<T>(&self, wait: impl Future<Output = T>) -> Result<T, Error> {
+        let is_interrupted = |state| !matches!(state, State::Pending | State::EffectStarted);
+        if self.shared.cancellation.borrow().as_ref().is_some_and(|each| is_interrupted(*each.0.borrow())) {
+            return Err(Error::Cancelled);
+        }
+        self.run_until_state(is_interrupted, wait).await.ok_or(Error::Cancelled)
     }
 
     pub(crate) async fn run_until_abandoned<T>(&self, call: impl Future<Output = T>) -> Option<T> {
-        self.run_until_state(State::Abandoned, call).await
+        self.run_until_state(|state| state == State::Abandoned, call).await
     }
 
-    async fn run_until_state<T>(&self, expected: State, work: impl Future<Output = T>) -> Option<T> {
+    async fn run_until_state<T>(&self, is_expected: fn(State) -> bool, work: impl Future<Output = T>) -> Option<T> {
         let (work, cancellation) = (pin!(work), self.shared.cancellation.borrow().clone());
         let Some(cancellation) = cancellation else { return Some(work.await) };
-        match select(work, pin!(cancellation.0.subscribe().wait_for(|state| *state == expected))).await {
+        match select(work, pin!(cancellation.0.subscribe().wait_for(|&state| is_expected(state)))).await {
             Either::Left((output, _)) => Some(output),
             Either::Right(_) => None,
         }
@@ -84,6 +98,7 @@ impl Client {
     /// Call before an edit, and before the first attempt of a mutation.
     pub(crate) fn start_effect(&self) -> Result<(), Error> {
         match &*self.shared.cancellation.borrow() {
+            Some(cancellation) if *cancellation.0.borrow() == State::Interrupted => Ok(()),
             Some(cancellation) if !cancellation.enter_state(State::EffectStarted) => Err(Error::Cancelled),
             _ => Ok(()),
         }

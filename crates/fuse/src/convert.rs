@@ -48,7 +48,11 @@ pub(crate) fn is_plain_read(flags: OpenFlags) -> bool {
 }
 
 pub(crate) fn to_open_flags(flags: OpenFlags) -> pandofs_vfs::OpenFlags {
-    pandofs_vfs::OpenFlags { options: to_open_options(flags), is_append: flags.0 & libc::O_APPEND != 0 }
+    pandofs_vfs::OpenFlags {
+        options: to_open_options(flags),
+        is_append: flags.0 & libc::O_APPEND != 0,
+        is_synchronous: flags.0 & libc::O_DSYNC != 0,
+    }
 }
 
 pub(crate) fn to_open_options(flags: OpenFlags) -> OpenOptions {

@@ -2,6 +2,7 @@
 
 use bytes::Bytes;
 use fuser::{Errno, FallocateFlags, FileHandle, FopenFlags, INodeNo, OpenFlags, WriteFlags};
+use futures_util::FutureExt;
 use pandofs_client::{Capabilities, Credentials, Inode, ThreadId};
 use pandofs_vfs::{Allocation, Caller, Handle, HandleId, WriteRequest};
 use std::rc::Rc;
@@ -11,6 +12,7 @@ use crate::convert::{is_plain_read, to_open_flags};
 use crate::credentials::read_credentials;
 use crate::errno::Failure;
 use crate::reply::Registration;
+use crate::self_calls::ReadReply;
 use crate::system_call::SystemCall;
 
 /// A `WRITE` request.
@@ -95,7 +97,22 @@ impl Context {
         length: u32,
         is_direct: bool,
     ) -> Result<Bytes, Failure> {
-        Ok(self.mount.vfs.read_data(self.thread_id, handle, offset, length, !is_direct).await?)
+        let (vfs, thread) = (&self.mount.vfs, self.thread_id);
+        let data = vfs.read_data(thread, handle, offset, length, !is_direct).await?;
+        if is_direct && !data.is_empty() {
+            let write_to_mapping = async || {
+                let call = SystemCall::read(&self.mount, thread).await.and_then(SystemCall::to_read_call);
+                let Some(call) = call else { return Ok(false) };
+                let reply =
+                    ReadReply { thread, node: vfs.get_handle(handle)?.get_node_id(), offset, data: data.clone() };
+                self.mount.self_calls.write_to_mapping(call, reply).await.map_err(|error| {
+                    tracing::warn!(thread, %error, "cannot write the result of a read to its shared mapping");
+                    Failure(Errno::EIO)
+                })
+            };
+            vfs.protect_read_buffer(thread, async || Box::pin(write_to_mapping()).await).await?;
+        }
+        Ok(data)
     }
 
     pub async fn write_data(&self, write: Write) -> Result<u32, Failure> {
@@ -104,15 +121,15 @@ impl Context {
             vfs.write_back(handle, offset, &data).await?;
             return Ok(data.len() as u32);
         }
-        let (mut is_append, mut may_be_append) = (open_flags.0 & libc::O_APPEND != 0, false);
-        if vfs.is_append_ambiguous(handle, offset, is_append) {
-            match SystemCall::read(&self.mount, self.thread_id).await.filter(SystemCall::is_identified) {
-                Some(call) => is_append = call.get_append_flag().unwrap_or(is_append),
-                None => may_be_append = !is_append,
-            }
-        }
-        let is_synchronous = open_flags.0 & libc::O_DSYNC != 0;
-        let request = WriteRequest { offset, data: &data, is_direct, is_append, may_be_append, is_synchronous };
+        let read_append_flag = || SystemCall::read_append_flag(&self.mount, self.thread_id).boxed_local();
+        let request = WriteRequest {
+            offset,
+            data: &data,
+            is_direct,
+            is_append: open_flags.0 & libc::O_APPEND != 0,
+            read_append_flag: Some(&read_append_flag),
+            is_synchronous: open_flags.0 & libc::O_DSYNC != 0,
+        };
         self.run_edit(async |caller| vfs.write_data(caller, handle, request).await).await?;
         Ok(data.len() as u32)
     }

@@ -5,9 +5,11 @@ use std::time::Duration;
 
 use fuser::OpenFlags;
 use pandofs_client::{AccessMask, FileKind};
+use pandofs_vfs::AppendFlag;
 
 use crate::context::MountState;
 use crate::convert::to_open_options;
+use crate::self_calls::ReadCall;
 use crate::system_call_numbers::CallKind;
 
 /// The kernel shows the arguments only once the thread sleeps.
@@ -16,6 +18,10 @@ pub(crate) const SYSTEM_CALL_TIMEOUT: Duration = Duration::from_secs(1);
 const POLL_INTERVAL: Duration = Duration::from_millis(1);
 /// `AT_PHENT` and the size of a program header of `ELFCLASS32`, as an entry of a 32-bit auxiliary vector.
 const ELF_CLASS_32_ENTRY: [[u8; 4]; 2] = [4u32.to_ne_bytes(), 32u32.to_ne_bytes()];
+/// The flags of a longer `io_submit` count as unknown.
+const MAX_CONTROL_BLOCK_COUNT: u64 = 1024;
+/// The offset of `aio_rw_flags` in `struct iocb`.
+const CONTROL_BLOCK_FLAGS_OFFSET: u64 = if cfg!(target_endian = "little") { 12 } else { 8 };
 /// The first arguments of `socketcall` for `connect`, `sendto`, `sendmsg` and `sendmmsg`.
 #[cfg(target_arch = "x86_64")]
 const SENDING_SOCKET_CALLS: [u64; 4] = [3, 11, 16, 20];
@@ -66,14 +72,37 @@ impl SystemCall {
         self.kind != CallKind::Unknown
     }
 
-    /// `true` for `RWF_APPEND`, and `false` for `RWF_NOAPPEND`. FUSE passes only the flags of the handle.
-    pub fn get_append_flag(&self) -> Option<bool> {
-        let flags = if self.kind == CallKind::Pwritev2 { self.arguments[5] as libc::c_int } else { 0 };
-        (flags & (libc::RWF_APPEND | libc::RWF_NOAPPEND) != 0).then_some(flags & libc::RWF_APPEND != 0)
+    /// `thread_id` must be waiting for the reply to a write. FUSE passes only the flags of the handle.
+    pub async fn read_append_flag(mount: &MountState, thread_id: u32) -> AppendFlag {
+        let Some(call) = Self::read(mount, thread_id).await else { return AppendFlag::Unknown };
+        match call.kind {
+            CallKind::Pwritev2 => to_append_flag(call.arguments[5] as libc::c_int),
+            CallKind::IoSubmit => {
+                let [_, count, address, ..] = call.arguments;
+                let read = move || read_submitted_flag(thread_id, address, count);
+                let flag = mount.system_call_reader.run_read(mount.client.get_runtime(), read).await;
+                flag.unwrap_or(AppendFlag::Unknown)
+            }
+            CallKind::Unknown => AppendFlag::Unknown,
+            _ => AppendFlag::Absent,
+        }
     }
 
     pub fn may_be_rename(&self) -> bool {
         self.kind == CallKind::Rename || !cfg!(target_arch = "x86_64")
+    }
+
+    pub fn is_ftruncate(&self) -> bool {
+        self.kind == CallKind::Ftruncate
+    }
+
+    /// `None` unless the call reads from a descriptor into memory.
+    pub fn to_read_call(self) -> Option<ReadCall> {
+        let CallKind::Read { is_vectored, has_offset } = self.kind else { return None };
+        let [descriptor, address, count, offset, ..] = self.arguments;
+        // For `preadv2`, -1 stands for the offset of the descriptor.
+        let offset = Some(offset).filter(|_| has_offset && offset != u64::MAX);
+        Some(ReadCall { descriptor: descriptor as u32, address, count, is_vectored, offset })
     }
 
     pub fn is_chown(&self) -> bool {
@@ -102,6 +131,33 @@ impl SystemCall {
         };
         Some(to_open_options(OpenFlags(open_flags as i32)).get_required_access())
     }
+}
+
+fn to_append_flag(flags: libc::c_int) -> AppendFlag {
+    match (flags & libc::RWF_APPEND != 0, flags & libc::RWF_NOAPPEND != 0) {
+        (true, _) => AppendFlag::Append,
+        (false, true) => AppendFlag::NoAppend,
+        (false, false) => AppendFlag::Absent,
+    }
+}
+
+/// The flag on which the `count` control blocks of an `io_submit` agree. Nothing tells which of them is running.
+fn read_submitted_flag(thread_id: u32, address: u64, count: u64) -> std::io::Result<AppendFlag> {
+    if count > MAX_CONTROL_BLOCK_COUNT {
+        return Ok(AppendFlag::Unknown);
+    }
+    let (memory, mut pointers) = (std::fs::File::open(format!("/proc/{thread_id}/mem"))?, vec![0; count as usize * 8]);
+    memory.read_exact_at(&mut pointers, address)?;
+    let mut common_flag = None;
+    for pointer in pointers.as_chunks().0 {
+        let mut flags = [0; 4];
+        memory.read_exact_at(&mut flags, u64::from_ne_bytes(*pointer).saturating_add(CONTROL_BLOCK_FLAGS_OFFSET))?;
+        let flag = to_append_flag(libc::c_int::from_ne_bytes(flags));
+        if *common_flag.get_or_insert(flag) != flag {
+            return Ok(AppendFlag::Unknown);
+        }
+    }
+    Ok(common_flag.unwrap_or(AppendFlag::Unknown))
 }
 
 /// Reads the auxiliary vector, because `/proc/PID/exe` can be a file of this mount.

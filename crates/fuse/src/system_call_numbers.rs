@@ -7,10 +7,18 @@ pub(crate) enum CallKind {
     AddWatch,
     Chown,
     Creat,
+    Ftruncate,
+    /// With pointers of 64 bits.
+    IoSubmit,
     Open,
     OpenAt,
     OpenAt2,
     Pwritev2,
+    /// With arguments of 64 bits.
+    Read {
+        is_vectored: bool,
+        has_offset: bool,
+    },
     Rename,
     /// It connects or sends to an address.
     Send,
@@ -42,6 +50,12 @@ impl CallKind {
             #[cfg(target_arch = "x86_64")]
             libc::SYS_rename | libc::SYS_renameat | libc::SYS_renameat2 => Self::Rename,
             libc::SYS_connect | libc::SYS_sendto | libc::SYS_sendmsg | libc::SYS_sendmmsg => Self::Send,
+            libc::SYS_ftruncate => Self::Ftruncate,
+            libc::SYS_read => Self::Read { is_vectored: false, has_offset: false },
+            libc::SYS_pread64 => Self::Read { is_vectored: false, has_offset: true },
+            libc::SYS_readv => Self::Read { is_vectored: true, has_offset: false },
+            libc::SYS_preadv | libc::SYS_preadv2 => Self::Read { is_vectored: true, has_offset: true },
+            libc::SYS_io_submit => Self::IoSubmit,
             libc::SYS_io_uring_enter => Self::Unknown,
             _ => Self::Other,
         }
@@ -57,6 +71,7 @@ impl CallKind {
             (false, 292) => Self::AddWatch,
             (false, 16 | 95 | 182 | 198 | 207 | 212 | 298) => Self::Chown,
             (false, 8) => Self::Creat,
+            (false, 93 | 194) => Self::Ftruncate,
             (false, 5) => Self::Open,
             (false, 295) => Self::OpenAt,
             (false, 437) => Self::OpenAt2,
@@ -64,7 +79,7 @@ impl CallKind {
             (false, 38 | 302 | 353) => Self::Rename,
             (false, 345 | 362 | 369 | 370) | (true, 518 | 538) => Self::Send,
             (false, 102) => Self::SocketCall,
-            (false, 426) => Self::Unknown,
+            (false, 248 | 426) | (true, 544) => Self::Unknown,
             (false, _) => Self::Other,
             (true, number) => Self::from_native_number(number),
         }
@@ -80,13 +95,14 @@ impl CallKind {
             317 => Self::AddWatch,
             16 | 95 | 182 | 198 | 207 | 212 | 325 => Self::Chown,
             8 => Self::Creat,
+            93 | 194 => Self::Ftruncate,
             5 => Self::Open,
             322 => Self::OpenAt,
             437 => Self::OpenAt2,
             393 => Self::Pwritev2,
             38 | 329 | 382 => Self::Rename,
             283 | 290 | 296 | 374 => Self::Send,
-            426 => Self::Unknown,
+            246 | 426 => Self::Unknown,
             _ => Self::Other,
         }
     }

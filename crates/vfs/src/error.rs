@@ -19,7 +19,7 @@ pub enum Error {
     ZeroedWrite,
     #[error("a store to a mapping can have been lost beside a truncation or write of its page; repeat the stores")]
     UncertainStores,
-    #[error("the write can be an append at a size that another mount has changed, and would overwrite data; repeat it")]
+    #[error("the write can be an append at a size that another mount has changed, and would miss the end; repeat it")]
     AmbiguousWrite,
     /// The kernel does not report it, and asks again for the pages that it needs.
     #[error("the read-ahead keeps pages locked for which another call waits")]

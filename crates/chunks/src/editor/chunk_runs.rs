@@ -53,7 +53,7 @@ impl Snapshot {
         let subtrees =
             Vec::from_iter(runs.iter().flat_map(|run| &run.chunks).map(|&chunk| Subtree { chunk, height: 0 }));
         for batch in subtrees.chunks(MAX_BATCH_LENGTH) {
-            self.client.ensure_subtrees(batch.to_vec(), Purpose::Commit).await?;
+            self.client.repeat_fetch(|| self.client.ensure_subtrees(batch.to_vec(), Purpose::Commit)).await?;
         }
         Ok(runs)
     }

@@ -4,6 +4,7 @@
 //! cache gets no further call, and its running ones are dropped: its successor has the same pages, and it knows nothing of
 //! the requests that lock them.
 
+use std::future::poll_fn;
 use std::pin::pin;
 use std::rc::Rc;
 
@@ -12,9 +13,25 @@ use pandofs_runtime::LocalBoxFuture;
 
 use super::buffer::{Activity, ActivityGuard, Buffer};
 use super::{InodeLock, PageCache, WHOLE_FILE};
+use crate::Client;
 
 /// Shared by the handles that use one cache.
 pub(super) struct CacheAttachment(Rc<dyn PageCache>);
+
+impl Client {
+    /// Runs `work`, during which a page cache blocks the write-backs of a file. So its commits wait for no blocked stores, nor do
+    /// those of the tasks that it awaits.
+    pub async fn run_as_truncation<T>(&self, work: impl Future<Output = T>) -> T {
+        let (mut work, is_in_truncation) = (pin!(work), &self.shared.open_files.is_in_truncation);
+        poll_fn(|context| {
+            let previous = is_in_truncation.replace(true);
+            let output = work.as_mut().poll(context);
+            is_in_truncation.set(previous);
+            output
+        })
+        .await
+    }
+}
 
 impl Buffer {
     pub fn attach_cache(&self, cache: Rc<dyn PageCache>) -> Rc<CacheAttachment> {
@@ -79,7 +96,16 @@ impl Buffer {
         suspension
     }
 
+    /// It waits for a truncation that blocks the write-backs, so no truncation may wait for the caller.
     pub async fn collect_stores(&self) {
-        self.call_caches(|cache| cache.collect_stores()).await;
+        self.call_caches(|cache| cache.collect_blocked_stores()).await;
+    }
+
+    /// The same before a change of another file, which waits neither in a truncation nor for the data of another site.
+    pub async fn collect_earlier_stores(&self, is_in_truncation: bool) {
+        let is_skipped = self.wait_until(|| is_in_truncation || self.has_activity(|each| each == Activity::DataWait));
+        if let Either::Left(_) = select(pin!(is_skipped), pin!(self.collect_stores())).await {
+            self.call_caches(|cache| cache.collect_stores()).await;
+        }
     }
 }

@@ -250,6 +250,9 @@ impl Buffer {
             Activity::Pause => self.shared.counter.pause_other_threads(),
             _ => {}
         }
+        if activity == Activity::DataWait {
+            self.changed.notify_waiters();
+        }
         ActivityGuard(self.clone(), activity)
     }
 

@@ -33,6 +33,11 @@ pub trait PageCache {
     /// that waits for the client, such as a truncation, blocks the write-backs.
     fn collect_stores(&self) -> LocalBoxFuture<'_, ()>;
 
+    /// Like [`Self::collect_stores`], but it waits for such a call. The future can be dropped.
+    fn collect_blocked_stores(&self) -> LocalBoxFuture<'_, ()> {
+        self.collect_stores()
+    }
+
     /// Whether the cache has pages that can have become dirty without a call.
     fn may_have_stores(&self) -> bool;
 

@@ -49,6 +49,8 @@ pub(crate) struct OpenFiles {
     pub(super) last_awaited_number: Cell<u64>,
     /// Notified when a transaction or a probe ends or stalls, and when edits are discarded.
     pub(super) commits_changed: Notify,
+    /// Set while the work of [`Client::run_as_truncation`](crate::Client::run_as_truncation) is being polled.
+    pub(crate) is_in_truncation: Cell<bool>,
     pub(super) is_store_commit_scheduled: Cell<bool>,
     /// Set once any handle has had a page cache.
     pub(super) uses_page_caches: Cell<bool>,
@@ -77,6 +79,7 @@ impl OpenFiles {
             transaction_slot: RefCell::default(),
             last_awaited_number: Cell::new(0),
             commits_changed: Notify::new(),
+            is_in_truncation: Cell::new(false),
             is_store_commit_scheduled: Cell::new(false),
             uses_page_caches: Cell::new(false),
             is_same_process: OnceCell::new(),
@@ -198,7 +201,13 @@ impl Client {
         task: F,
     ) -> impl Future<Output = T> + use<T, F> {
         let (sender, receiver) = oneshot::channel();
-        self.get_router().spawn_cleanup(async move { drop(sender.send(task.await)) });
+        let task = async move { drop(sender.send(task.await)) };
+        if self.shared.open_files.is_in_truncation.get() {
+            let client = self.clone();
+            self.get_router().spawn_cleanup(async move { client.run_as_truncation(Box::pin(task)).await });
+        } else {
+            self.get_router().spawn_cleanup(task);
+        }
         async move {
             match receiver.await {
                 Ok(output) => output,

@@ -349,7 +349,10 @@ impl Client {
         }
         let others = self.list_dirty_files().into_iter().filter(|file| !file.buffer.is_mappable());
         let pauses = others.map(|file| file.buffer.start_activity(Activity::Pause)).collect();
-        self.run_detached(async move { join_all(mapped.iter().map(|buffer| buffer.collect_stores())).await }).await;
+        let is_in_truncation = self.shared.open_files.is_in_truncation.get();
+        let collection =
+            async move { join_all(mapped.iter().map(|buffer| buffer.collect_earlier_stores(is_in_truncation))).await };
+        self.run_detached(collection).await;
         pauses
     }
 }

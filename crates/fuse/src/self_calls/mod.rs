@@ -6,6 +6,7 @@
 
 mod descriptors;
 mod pool;
+mod read_buffers;
 mod requests;
 mod run_times;
 mod shared_job;
@@ -29,6 +30,7 @@ use tokio::sync::oneshot;
 use self::descriptors::{Access, ControlDescriptor, ControlDirectory};
 use self::pool::ThreadPool;
 pub(crate) use self::pool::{Activity, leave_descriptor_table};
+pub(crate) use self::read_buffers::{ReadCall, ReadReply};
 pub(crate) use self::requests::CONTROL_HANDLE;
 use self::shared_job::SharedJob;
 pub(crate) use self::system_calls::read_status;
@@ -52,14 +54,21 @@ impl Drop for WithheldReply {
     }
 }
 
+/// The callers that will share an inode lock.
+struct LockRequest {
+    /// That of the `lseek`.
+    offset: u64,
+    senders: Vec<oneshot::Sender<InodeLock>>,
+}
+
 pub(crate) struct SelfCalls {
     runtime: SharedRuntime,
     kernel_cache: Rc<KernelCache>,
     capabilities: InitFlags,
     directory: Arc<ControlDirectory>,
     descriptors: RefCell<HashMap<NodeId, Arc<ControlDescriptor>>>,
-    /// By the offset of their `lseek`.
-    lock_requests: Rc<RefCell<HashMap<u64, oneshot::Sender<InodeLock>>>>,
+    /// Each node has one waiting `lseek` at most, because that cannot be withdrawn and keeps a thread.
+    lock_requests: Rc<RefCell<HashMap<NodeId, LockRequest>>>,
     lock_request_count: Cell<u64>,
     is_unreachable: Cell<bool>,
     /// One commit can change hundreds of open files.
@@ -121,11 +130,17 @@ impl SelfCalls {
     }
 
     /// Serves the `lseek` of a control descriptor, for which the kernel has taken the inode lock.
-    pub fn deliver_inode_lock(&self, offset: u64, reply: Responder) {
-        let lock = Box::new(WithheldReply(Some(reply)));
-        if let Some(sender) = self.lock_requests.borrow_mut().remove(&offset) {
-            drop(sender.send(lock));
+    pub fn deliver_inode_lock(&self, node: NodeId, reply: Responder) {
+        let (lock, request) = (Rc::new(WithheldReply(Some(reply))), self.lock_requests.borrow_mut().remove(&node));
+        for sender in request.into_iter().flat_map(|request| request.senders) {
+            drop(sender.send(Box::new(lock.clone())));
         }
+    }
+
+    /// See [`read_buffers::write_to_mapping`].
+    pub async fn write_to_mapping(&self, call: ReadCall, reply: ReadReply) -> io::Result<bool> {
+        let mount_paths = self.directory.mount_paths.clone();
+        self.directory.pool.start_job(move || read_buffers::write_to_mapping(&mount_paths, call, &reply)).await
     }
 
     fn start_call<T: Send + 'static>(
@@ -166,12 +181,21 @@ impl Kernel for SelfCalls {
     }
 
     fn lock_inode(&self, node: NodeId) -> ControlCall<InodeLock> {
-        self.lock_request_count.update(|count| count + 1);
-        let (offset, requests) = (self.lock_request_count.get(), self.lock_requests.clone());
-        let (sender, receiver) = oneshot::channel();
-        requests.borrow_mut().insert(offset, sender);
-        let call = self.start_call(node, Access::Handle, move |file| Ok(lseek(file, offset as i64, Whence::SeekData)));
-        self.runtime.spawn(call.map(move |_| drop(requests.borrow_mut().remove(&offset))));
+        let ((sender, receiver), mut requests) = (oneshot::channel(), self.lock_requests.borrow_mut());
+        let request = requests.entry(node).or_insert_with(|| {
+            self.lock_request_count.update(|count| count + 1);
+            let (offset, requests) = (self.lock_request_count.get(), self.lock_requests.clone());
+            let seek = move |file: BorrowedFd| Ok(lseek(file, offset as i64, Whence::SeekData));
+            self.runtime.spawn(self.start_call(node, Access::Handle, seek).map(move |_| {
+                let mut requests = requests.borrow_mut();
+                if requests.get(&node).is_some_and(|request| request.offset == offset) {
+                    requests.remove(&node);
+                }
+            }));
+            LockRequest { offset, senders: Vec::new() }
+        });
+        request.senders.retain(|sender| !sender.is_closed());
+        request.senders.push(sender);
         Box::pin(receiver.map(|lock| lock.or(Err(NoControlDescriptor))))
     }
 

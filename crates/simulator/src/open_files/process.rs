@@ -103,6 +103,6 @@ impl Process {
     }
 
     pub async fn open_file(&self, path: &str, options: OpenOptions, is_append: bool) -> Result<Descriptor, Error> {
-        self.kernel.open_file(self.id, path.as_bytes(), OpenFlags { options, is_append }).await
+        self.kernel.open_file(self.id, path.as_bytes(), OpenFlags { is_append, ..OpenFlags::new(options) }).await
     }
 }

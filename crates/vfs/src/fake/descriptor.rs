@@ -196,7 +196,7 @@ impl Descriptor {
             data,
             is_direct,
             is_append: self.is_append,
-            may_be_append: false,
+            read_append_flag: None,
             is_synchronous: false,
         };
         self.mount

@@ -6,17 +6,20 @@ use bytes::Bytes;
 use pandofs_client::open_file::File;
 
 use super::{Node, find_saved_version, run_until};
-use crate::Error;
+use crate::state::NodeState;
 use crate::state::pages::{Activity, MIN_FULL_FILL_BYTES, PageEvent};
 use crate::state::readers::ReaderEvent;
 use crate::state::running_reads::ReadEvent;
 use crate::state::turns::TurnEvent;
+use crate::{Error, HandleId};
 
 /// The kernel repeats a page fault that has failed, and then holds the lock of its process's address space. So for this
 /// long, further fills of that page fail at once.
 const FAULT_RETRY_TIME: Duration = Duration::from_millis(100);
 /// The kernel ignores all sizes during a truncation, and a cached write that extends the file. Both can wait for this fill's page.
 const SHORT_FILL_TIMEOUT: Duration = Duration::from_secs(2);
+/// If this many size updates in a row have had no effect after a truncation, that is waiting for a fill's page.
+const IGNORED_UPDATE_COUNT: u64 = 12;
 /// A fill that takes longer is probably waiting for another site or mount.
 const STALL_TIME: Duration = Duration::from_millis(200);
 
@@ -31,7 +34,7 @@ impl Node {
     /// An editor that has read directly relies on the version like one that has pages. The client moves no node with such
     /// pages back to the version of an outdated handle.
     pub fn record_editor_read(&self) {
-        self.apply_page_event(PageEvent::Populated);
+        self.apply_page_event(PageEvent::ReadDirectly);
     }
 
     pub fn has_stalled_fill(&self) -> bool {
@@ -51,8 +54,12 @@ impl Node {
         let _read = (self.start_cached_read(thread), has_level.then(|| self.continue_read(thread)));
         let is_read_ahead =
             length as u64 > self.mount.features.page_bytes || self.get_state().pages.is_continuation(thread, offset);
-        let _fill =
-            self.start_activity(Activity::Fill { pages: self.align_range(range.clone()), start_time, is_read_ahead });
+        let _fill = self.start_activity(Activity::Fill {
+            pages: self.align_range(range.clone()),
+            thread,
+            start_time,
+            is_read_ahead,
+        });
         let refusal_count = self.get_state().pages.get_refusal_count();
         let refusal = self.wait_until(|state| is_read_ahead && state.pages.get_refusal_count() != refusal_count);
         let result = run_until(self.read_current_pages(file, offset, length, is_read_ahead), refusal).await;
@@ -70,7 +77,12 @@ impl Node {
         }
         self.apply_read_event(ReadEvent::Answered { thread });
         self.record_current_pages(&range);
+        // The kernel can have a count of blocks that omits the stores.
+        if !self.get_state().pages.has_filled_pages() && self.has_handle(HandleId::is_mappable) {
+            self.mount.kernel.expire_attributes(self.id);
+        }
         self.apply_page_event(PageEvent::Filled { thread, range });
+        drop(self.start_mapping_change());
         self.apply_turn_event(TurnEvent::Filled { arrival_time: start_time, version: find_saved_version(file) });
         if data.len() as u64 >= MIN_FULL_FILL_BYTES {
             self.apply_turn_event(TurnEvent::Scanned);
@@ -87,6 +99,13 @@ impl Node {
         is_read_ahead: bool,
     ) -> Result<Bytes, Error> {
         let mut has_waited_for_zeroing = false;
+        // That truncation drops the page as soon as it has data. The access overlaps it, as it can on a local disk.
+        let update_count = self.get_state().size.get_started_update_count();
+        let allows_short_fill = |state: &NodeState| {
+            state.size.allows_short_fill()
+                || state.size.may_truncation_continue()
+                    && state.size.count_ignored_updates_since(update_count) >= IGNORED_UPDATE_COUNT
+        };
         loop {
             let data = file.read_pages(offset, length).await?;
             let end = offset + data.len() as u64;
@@ -94,8 +113,10 @@ impl Node {
             let delay = self.get_state().readers.get_next_fill_time().saturating_sub(self.get_time());
             if self.get_state().pages.has_activity(Activity::Suspension) {
                 self.wait_until(|state| !state.pages.has_activity(Activity::Suspension)).await;
-            } else if data.len() < length && !self.get_state().size.allows_short_fill() {
-                let size = self.wait_for_size(SHORT_FILL_TIMEOUT, |state| state.size.allows_short_fill());
+            } else if data.len() < length && self.get_state().size.is_unverified() {
+                return Err(Error::StaleSize);
+            } else if data.len() < length && !allows_short_fill(&self.get_state()) {
+                let size = self.wait_for_size(SHORT_FILL_TIMEOUT, allows_short_fill);
                 match is_read_ahead {
                     true => self
                         .get_runtime()

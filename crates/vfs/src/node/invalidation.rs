@@ -9,11 +9,10 @@ use tokio::sync::OwnedMutexGuard;
 
 use super::{Node, run_until};
 use crate::HandleId;
-use crate::state::pages::{ALL_PAGES, Activity, PageEvent};
+use crate::state::pages::{ALL_PAGES, Activity, MAX_INHERITED_BYTES, PageEvent};
 use crate::state::readers::ReaderEvent;
 use crate::state::turns::TurnEvent;
 
-const MAX_PROBE_BYTES: u64 = 1 << 30;
 /// A probe that has found a write-back waits for the inode lock, which a waiting request can hold. A later one finds none.
 const FIRST_PROBE_INTERVAL: Duration = Duration::from_millis(2);
 const MAX_PROBE_INTERVAL: Duration = Duration::from_secs(1);
@@ -33,6 +32,11 @@ impl Node {
 
     pub fn may_have_stores(&self) -> bool {
         self.get_state().pages.has_pages() && self.has_handle(HandleId::is_mappable)
+    }
+
+    /// Unlike [`Self::may_have_stores`], it does not count direct reads.
+    pub fn may_have_dirty_pages(&self) -> bool {
+        self.get_state().pages.has_filled_pages() && self.has_handle(HandleId::is_mappable)
     }
 
     /// Runs `call` on the parts of `range` that no waiting fill keeps locked. A call that meets such a fill is abandoned,
@@ -81,6 +85,7 @@ impl Node {
     }
 
     pub(super) async fn invalidate_range(&self, range: Range<u64>) {
+        let _change = self.start_mapping_change();
         let invalidate = async |range| {
             let _guard = self.exclude_page_calls().await;
             self.mount.kernel.invalidate_pages(self.id, range).await;
@@ -115,7 +120,10 @@ impl Node {
     }
 
     pub async fn drop_outdated_pages(&self) {
-        if self.get_state().pages.has_outdated_pages() {
+        let has_too_many_windows = self.get_state().pages.has_inherited_pages()
+            && self.has_handle(HandleId::is_mappable)
+            && self.find_file_size() > Some(MAX_INHERITED_BYTES);
+        if self.get_state().pages.has_outdated_pages() || has_too_many_windows {
             self.drop_all_pages().await;
         }
     }
@@ -131,8 +139,8 @@ impl Node {
 
     async fn wait_for_write_backs(&self, range: Range<u64>) {
         let end = range.end.min(self.align_range(0..self.find_file_size().unwrap_or(0)).end);
-        for offset in (range.start..end).step_by(MAX_PROBE_BYTES as usize) {
-            let range = offset..end.min(offset + MAX_PROBE_BYTES);
+        let filled_ranges = self.get_state().pages.list_filled_ranges(&(range.start..end));
+        for range in filled_ranges {
             self.run_around_locked_pages(range, async |range| self.probe_write_backs(range).await).await;
         }
     }
@@ -148,10 +156,39 @@ impl Node {
         }
     }
 
-    /// Skips a node with a running truncation, which blocks the write-backs and can be waiting for the caller.
-    pub async fn collect_mapped_stores(&self) {
-        if !self.may_have_stores() || self.has_truncation() {
+    /// Like [`Self::collect_mapped_stores`], but it outlasts the truncations of the node.
+    pub async fn collect_blocked_stores(&self) {
+        if self.collect_mapped_stores().await {
             return;
+        }
+        let attempts = async {
+            while !self.collect_mapped_stores().await {
+                self.wait_until(|_| !self.has_truncation()).await;
+            }
+        };
+        // It keeps further truncations out. The attempts do not wait for it, because its owner can be waiting for them.
+        let exclusion = async {
+            let _inode_lock = self.mount.kernel.lock_inode(self.id).await;
+            std::future::pending::<()>().await;
+        };
+        run_until(attempts, exclusion).await;
+    }
+
+    /// Call after the commit of a truncation, which can have published edits that followed the stores which it blocks.
+    pub fn commit_skipped_stores(&self) {
+        if self.may_have_dirty_pages() {
+            let client = self.mount.client.clone();
+            // The edits are kept after an error, and their own commit reports it.
+            self.get_runtime().spawn(async move { client.sync_earlier_edits().await.unwrap_or_default() });
+        }
+    }
+
+    /// Returns `false` for a node with a running truncation, which blocks the write-backs and can be waiting for the caller.
+    pub async fn collect_mapped_stores(&self) -> bool {
+        if !self.may_have_dirty_pages() {
+            return true;
+        } else if self.has_truncation() {
+            return false;
         }
         let collection = async {
             let Some(guard) = self.exclude_page_calls().await else { return };
@@ -164,6 +201,6 @@ impl Node {
                 self.drop_all_pages().await;
             }
         };
-        run_until(collection, self.wait_until(|_| self.has_truncation())).await;
+        run_until(collection, self.wait_until(|_| self.has_truncation())).await.is_some()
     }
 }

@@ -3,6 +3,7 @@
 pub mod edits;
 mod fills;
 mod invalidation;
+pub mod mapping_changes;
 mod outdated_sizes;
 mod padding;
 mod page_cache;
@@ -43,6 +44,7 @@ pub struct Mount {
     pub open_nodes: RefCell<HashMap<NodeId, Weak<Node>>>,
     /// The kernel holds back the write-backs of these nodes, which can be opened meanwhile.
     pub truncated_nodes: RefCell<Vec<NodeId>>,
+    pub mapping_changes: RefCell<mapping_changes::MappingChanges>,
 }
 
 impl Mount {
@@ -58,6 +60,7 @@ impl Mount {
             let mut ids = self.truncated_nodes.borrow_mut();
             let index = ids.iter().position(|&other| other == id).expect("the truncation has started");
             ids.swap_remove(index);
+            self.find_node(id).inspect(|node| node.changed.notify_waiters());
         })
     }
 }

@@ -1,17 +1,19 @@
-//! Keeps `RWF_APPEND` from overwriting data if the mount cannot read the flags of the call.
+//! Decides whether a write is an append, once the mount has the delegation.
 //!
-//! The request of such an append equals that of a `pwrite` at the kernel's size. If that size was outdated, the mount cannot
-//! serve both. So it corrects the size and fails the write, whose repetition is no longer ambiguous.
+//! The request of an append equals that of a `pwrite` at the kernel's size. If that was the size of the file, both have the same
+//! effect. Otherwise the mount reads the flags of the call. If it cannot, it corrects the size and fails the write, whose
+//! repetition is no longer ambiguous.
 
 use std::time::Duration;
 
-use pandofs_client::open_file::File;
+use pandofs_client::open_file::{APPEND, Edit, File, Level};
 
 use super::Node;
-use super::edits::WriteRequest;
+use super::edits::{AppendFlag, WriteRequest};
 use super::size_updates::SIZE_LOCK_TIMEOUT;
 use crate::Error;
 use crate::state::pages::Activity;
+use crate::state::size::SizeEvent;
 
 /// If the kernel needs longer to adopt the size, the repeated write is refused too.
 const CORRECTION_TIMEOUT: Duration = Duration::from_secs(1);
@@ -19,24 +21,62 @@ const CORRECTION_TIMEOUT: Duration = Duration::from_secs(1);
 impl Node {
     /// Call before the size becomes stale.
     pub(super) fn record_outdated_size(&self, size: u64) {
-        if !self.get_state().size.is_stale() && !self.has_positioned_writer() {
+        if !self.get_state().size.is_stale()
+            && !self.has_positioned_writer()
+            && self.find_unconfirmed_writer().is_none()
+        {
             self.outdated_sizes.take();
         }
         self.outdated_sizes.borrow_mut().insert(size);
     }
 
     /// Whether the kernel can have computed the offset of an arriving write from another size than that of the file.
-    pub fn may_offset_be_outdated(&self) -> bool {
+    fn may_offset_be_outdated(&self) -> bool {
         self.get_state().size.is_stale() || !self.outdated_sizes.borrow().is_empty()
     }
 
-    /// The next write computes its offset after this one has returned. The kernel raises its size to `end`, if there is one.
-    pub(super) fn record_write_end(&self, end: Option<u64>) {
+    /// The next write computes its offset after this edit has returned. The kernel can then have any of `kernel_sizes`.
+    pub(super) fn record_edit_end(&self, kernel_sizes: Option<[u64; 2]>) {
         if self.get_state().size.is_stale() {
-            self.outdated_sizes.borrow_mut().extend(end);
-            self.start_size_updates();
+            self.outdated_sizes.borrow_mut().extend(kernel_sizes.into_iter().flatten());
         } else {
             self.outdated_sizes.take();
+        }
+    }
+
+    /// A write at `offset` has had its effect, but gets an error, so the kernel does not raise its size.
+    pub fn record_unreported_write(&self, offset: u64) {
+        self.state.borrow_mut().last_write.iter_mut().for_each(|write| write.end_time = None);
+        self.outdated_sizes.borrow_mut().insert(offset);
+        self.apply_size_event(SizeEvent::Invalidated { is_shorter: false });
+        self.start_size_updates();
+    }
+
+    fn find_unconfirmed_writer(&self) -> Option<u32> {
+        self.get_state().last_write.filter(|write| write.end_time.is_none()).map(|write| write.thread)
+    }
+
+    /// After an asynchronous or `O_DIRECT` write has failed to extend a file, the kernel truncates the file to its own size. That
+    /// would remove the appends of other mounts. Returns whether a truncation to `size` by `thread` can be of that kind.
+    pub async fn may_undo_failed_write(&self, file: &File, thread: u32, size: u64) -> bool {
+        let is_known = || size == file.get_size() || self.outdated_sizes.borrow().contains(&size);
+        self.find_unconfirmed_writer() == Some(thread)
+            && (is_known() || self.mount.kernel.read_cached_size(self.id).await == Ok(size) || is_known())
+    }
+
+    /// The truncation of [`Self::may_undo_failed_write`] has arrived, and gets no effect.
+    pub fn skip_truncation(&self) {
+        self.state.borrow_mut().last_write = None;
+        self.apply_size_event(SizeEvent::EditArrived { write_bytes: 0 });
+    }
+
+    /// Call before the first size update of the node. The mount can have sent several sizes while it had no handle.
+    pub(super) async fn record_initial_size(&self) {
+        if self.has_positioned_writer()
+            && self.is_in_use()
+            && let Ok(size) = self.mount.kernel.read_cached_size(self.id).await
+        {
+            self.outdated_sizes.borrow_mut().insert(size);
         }
     }
 
@@ -56,17 +96,71 @@ impl Node {
         self.has_handle(|id| id.is_writable() && !id.is_append())
     }
 
-    /// Call once `file` has the delegation. A write into zeros passes, so that mounts can fill separate ranges of a new file.
-    pub(super) async fn check_write_offset(&self, file: &File, request: &WriteRequest<'_>) -> Result<(), Error> {
-        let range = request.offset..request.offset.saturating_add(request.data.len() as u64).min(file.get_size());
-        if !request.may_be_append || range.is_empty() || !self.outdated_sizes.borrow().contains(&request.offset) {
+    /// Returns the right to edit, and whether the write goes to the end of the file.
+    pub(super) async fn start_write<'a>(
+        &self,
+        file: &'a File,
+        request: &WriteRequest<'_>,
+        level: Level,
+    ) -> Result<(Edit<'a>, bool), Error> {
+        let can_flag_matter =
+            || file.get_size() != request.offset && (request.is_append || self.may_offset_be_outdated());
+        let read_flag = async || match request.read_append_flag {
+            Some(read_flag) => read_flag().await,
+            None => AppendFlag::Absent,
+        };
+        let is_append_with = |flag| match flag {
+            Some(AppendFlag::Append) => true,
+            Some(AppendFlag::NoAppend) => false,
+            Some(AppendFlag::Absent | AppendFlag::Unknown) | None => request.is_append,
+        };
+        // Reading it early spares other mounts that time, and the edit a second start.
+        let mut flag =
+            if file.get_level() < Level::Write || can_flag_matter() { Some(read_flag().await) } else { None };
+        loop {
+            let is_append = is_append_with(flag);
+            let range = request.offset..request.offset.saturating_add(request.data.len() as u64);
+            let edit = self.start_edit(file, if is_append { APPEND } else { range }, level).await?;
+            if can_flag_matter() {
+                if flag.is_none() {
+                    flag = Some(read_flag().await);
+                }
+                if flag == Some(AppendFlag::Unknown) && !is_append {
+                    self.check_write_offset(file, request).await?;
+                } else if flag == Some(AppendFlag::Unknown) && self.has_only_had_current_size(file).await {
+                    flag = Some(AppendFlag::NoAppend);
+                }
+            }
+            if is_append == is_append_with(flag) {
+                return Ok((edit, is_append));
+            }
+            edit.finish().await?;
+        }
+    }
+
+    /// Whether an append that has started since the last edit has had the size of `file` as its offset.
+    async fn has_only_had_current_size(&self, file: &File) -> bool {
+        !self.may_offset_be_outdated()
+            && self.mount.kernel.read_cached_size(self.id).await == Ok(file.get_size())
+            && !self.may_offset_be_outdated()
+    }
+
+    /// Fails a write that can be an append at an outdated size. A write into zeros passes, so that mounts can fill separate
+    /// ranges of a new file.
+    async fn check_write_offset(&self, file: &File, request: &WriteRequest<'_>) -> Result<(), Error> {
+        let is_outdated = || self.outdated_sizes.borrow().contains(&request.offset);
+        if !is_outdated() && self.mount.kernel.read_cached_size(self.id).await != Ok(request.offset) && !is_outdated() {
             return Ok(());
         }
         let _wait = self.start_activity(Activity::EditWait);
-        let old_bytes = file.take_snapshot(&range)?.read_padded(&range).await.map_err(pandofs_client::Error::from)?;
-        if old_bytes.iter().all(|&byte| byte == 0) {
-            return Ok(());
+        let range = request.offset..request.offset.saturating_add(request.data.len() as u64).min(file.get_size());
+        if !range.is_empty() {
+            let snapshot = file.take_snapshot(&range)?;
+            if snapshot.read_padded(&range).await.map_err(pandofs_client::Error::from)?.iter().all(|&byte| byte == 0) {
+                return Ok(());
+            }
         }
+        self.apply_size_event(SizeEvent::Invalidated { is_shorter: false });
         self.start_size_updates();
         // The kernel ignores all sizes during a cached write that extends the file.
         if request.is_direct {

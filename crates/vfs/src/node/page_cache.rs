@@ -1,6 +1,7 @@
 //! The calls of the client library, when it loses a lease or a delegation.
 
 use std::ops::Range;
+use std::rc::Weak;
 use std::time::Duration;
 
 use pandofs_client::Inode;
@@ -9,24 +10,30 @@ use pandofs_runtime::LocalBoxFuture;
 
 use super::{Node, run_until};
 use crate::state::NodeState;
+use crate::state::last_write::LastWrite;
 use crate::state::pages::{ALL_PAGES, Activity};
 use crate::state::size::SizeEvent;
 use crate::{HandleId, InodeLock};
 
 const LOCK_CHECK_INTERVAL: Duration = Duration::from_millis(250);
+/// A writer can also wait for the page of another thread's fill. Only the duration of both tells that.
+const FOREIGN_FILL_TIME: Duration = Duration::from_secs(2);
 
 impl Node {
     /// K1.
     async fn lock_inode_for_return(&self) -> Option<InodeLock> {
         self.wait_for_end_time(|state, recall_time| state.bursts.get_end_time(recall_time)).await;
+        // The kernel adopts no size of another mount until a truncation has returned.
+        let may_truncate = || self.has_truncation() || self.get_state().size.may_truncation_continue();
         if self.has_handle(HandleId::is_mappable) {
             if self.may_have_stores() || self.get_state().pages.find_oldest_fill_time().is_some() {
                 self.wait_for_end_time(|state, recall_time| state.turns.get_end_time(recall_time)).await;
             }
-        } else if !self.get_state().size.may_write_continue() && !self.get_state().size.may_truncation_continue() {
+        } else if !self.get_state().size.may_write_continue() && !may_truncate() {
             return None;
         }
-        if !self.has_handle(HandleId::is_writable) {
+        let may_wait_for_fill = may_truncate() && self.has_handle(HandleId::is_readable);
+        if !self.has_handle(HandleId::is_writable) && !may_wait_for_fill {
             return None;
         }
         let stall = async {
@@ -57,10 +64,31 @@ impl Node {
         if self.has_truncation() && self.may_have_stores() {
             return false;
         }
-        self.mount.client.has_fill_without_grant()
-            || self.has_stalled_fill()
-            || state.pages.has_activity(Activity::SourceWait)
+        if state.pages.has_activity(Activity::SourceWait)
             || self.find_any_handle().is_none_or(|handle| handle.file.has_edit_waiting_for_data())
+        {
+            return true;
+        }
+        match state.last_write.filter(|_| state.size.may_write_continue()) {
+            Some(_) if state.pages.has_activity(Activity::Edit) => false,
+            Some(LastWrite { thread, end_time: Some(end_time), is_growth: true }) => {
+                self.is_appender_waiting_for_grant(thread, end_time)
+            }
+            _ => self.mount.client.has_fill_without_grant() || self.has_stalled_fill(),
+        }
+    }
+
+    /// An append is split only to end a cycle: its `thread`, whose last part has ended at `end_time`, waits for a page of its
+    /// buffer, and the holder of that file can be waiting for this one.
+    fn is_appender_waiting_for_grant(&self, thread: u32, end_time: Duration) -> bool {
+        let is_blocking = |(other_thread, start_time): (u32, Duration)| {
+            let min_time = if other_thread == thread { LOCK_CHECK_INTERVAL } else { FOREIGN_FILL_TIME };
+            start_time.max(end_time) + min_time <= self.get_time()
+        };
+        self.mount.open_nodes.borrow().values().filter_map(Weak::upgrade).any(|node| {
+            node.get_state().pages.iter_fills().any(is_blocking)
+                && node.find_any_handle().is_some_and(|handle| handle.file.get_level() < handle.file.get_page_level())
+        })
     }
 }
 
@@ -78,7 +106,11 @@ impl PageCache for Node {
     }
 
     fn collect_stores(&self) -> LocalBoxFuture<'_, ()> {
-        Box::pin(self.collect_mapped_stores())
+        Box::pin(async { _ = self.collect_mapped_stores().await })
+    }
+
+    fn collect_blocked_stores(&self) -> LocalBoxFuture<'_, ()> {
+        Box::pin(Self::collect_blocked_stores(self))
     }
 
     fn may_have_stores(&self) -> bool {

@@ -9,9 +9,9 @@ use tokio::sync::oneshot;
 
 use super::size_updates::{FIRST_CHECK_INTERVAL, MAX_CHECK_INTERVAL};
 use super::{Node, run_until};
-use crate::NoControlDescriptor;
 use crate::state::NodeState;
 use crate::state::pages::{ALL_PAGES, Activity};
+use crate::{HandleId, NoControlDescriptor};
 
 /// An update that takes longer beside a fill has reached the page of that fill.
 const BLOCKED_UPDATE_TIME: Duration = Duration::from_millis(50);
@@ -24,7 +24,7 @@ impl Node {
     /// Returns once the kernel has the size, owner and mode. It retires the node if that takes [`REFRESH_TIMEOUT`].
     ///
     /// The refresh continues in the background if the kernel cannot adopt them before another call ends, because that call can
-    /// be waiting for the change that waits for this one.
+    /// be waiting for the change that waits for this one. A larger size reaches the kernel even then.
     pub(super) async fn refresh_kernel(&self) {
         let (sender, receiver) = oneshot::channel::<()>();
         self.spawn_task(async move |node| {
@@ -40,16 +40,26 @@ impl Node {
                 self.get_runtime().sleep(REFRESH_TIMEOUT / TIMEOUT_STEP_COUNT).await;
             }
         };
-        if run_until(run_until(receiver, self.wait_for_blocking_call()), timeout).await.is_none() {
+        let growth_beside_blocking_call = async {
+            self.wait_for_blocking_call().await;
+            if self.get_state().size.is_stale() && self.has_handle(HandleId::is_readable) {
+                self.raise_to_current_size().await;
+            }
+        };
+        if run_until(run_until(receiver, growth_beside_blocking_call), timeout).await.is_none() {
             self.retire_node();
         }
     }
 
-    /// The kernel can ignore all attributes during an edit other than a direct write. An update can wait for the page of a fill, and no other may start
-    /// meanwhile (K9b).
+    /// The kernel can ignore all attributes during a copy, and during an edit other than a direct write. An update can wait for
+    /// the page of a fill, and no other may start meanwhile (K9b). After its reply, a truncation or a copy can wait for such a
+    /// page too, which shows only in that the updates have no effect.
     async fn wait_for_blocking_call(&self) {
-        let may_wait_for_page =
-            |state: &NodeState| state.size.has_running_update() && state.pages.find_locked_pages(&ALL_PAGES).is_some();
+        let earlier_update_count = self.get_state().size.get_started_update_count();
+        let may_wait_for_page = |state: &NodeState| {
+            (state.size.has_running_update() || state.size.get_started_update_count() > earlier_update_count + 1)
+                && state.pages.find_locked_pages(&ALL_PAGES).is_some()
+        };
         let blocked_update = async {
             loop {
                 self.wait_until(may_wait_for_page).await;
@@ -61,6 +71,7 @@ impl Node {
         };
         let edit = self.wait_until(|state| {
             state.pages.has_activity(Activity::EditWait) && !state.pages.has_activity(Activity::DirectWrite)
+                || state.pages.has_activity(Activity::Copy)
                 || self.has_truncation()
         });
         run_until(blocked_update, edit).await;

@@ -25,8 +25,8 @@ impl Node {
     pub fn start_size_updates(&self) {
         if self.get_state().size.is_stale() && !self.has_size_task.replace(true) {
             self.spawn_task(async |node| {
-                if node.run_size_updates().await.is_err() {
-                    node.leave_size_to_kernel();
+                while node.run_size_updates().await.is_err() {
+                    node.leave_size_to_kernel().await;
                 }
                 node.has_size_task.set(false);
             });
@@ -36,6 +36,9 @@ impl Node {
     /// The kernel ignores a reply that a write or an invalidation has overtaken, so this repeats until it reads the size back.
     async fn run_size_updates(&self) -> Result<(), NoControlDescriptor> {
         let mut interval = FIRST_CHECK_INTERVAL;
+        if !self.get_state().size.has_had_update() {
+            self.record_initial_size().await;
+        }
         while self.needs_size_update() {
             let generation = self.get_state().size.get_generation();
             let inode_lock = self.wait_for_unfinished_call().await?;
@@ -70,16 +73,25 @@ impl Node {
         !self.is_retired() && self.find_any_handle().is_some()
     }
 
-    /// Without a control descriptor, the next attribute reply brings the size. If the kernel ignores that reply, it pads a
-    /// shorter file with zeros.
-    fn leave_size_to_kernel(&self) {
-        self.expire_attributes();
-        if self.get_state().size.has_shrunk() && self.has_handle(|id| !id.is_direct()) {
-            self.retire_node();
-        }
-        self.apply_size_event(SizeEvent::InodeLocked);
+    /// Without a control descriptor, the size can still be raised. A lower one comes with the next attribute reply. If the kernel
+    /// ignores that reply, it pads the last page with zeros, which a mapping or `splice` of any handle would show.
+    async fn leave_size_to_kernel(&self) {
         let generation = self.get_state().size.get_generation();
-        self.apply_size_event(SizeEvent::Observed { generation, kernel_size: 0, file_size: 0 });
+        if self.has_handle(HandleId::is_readable) {
+            self.raise_to_current_size().await;
+        }
+        self.expire_attributes();
+        if self.get_state().size.has_shrunk() {
+            self.apply_size_event(SizeEvent::ShrunkWithoutUpdate);
+            if self.has_handle(|id| !id.is_direct()) {
+                self.retire_node();
+            }
+        }
+        if generation == self.get_state().size.get_generation() {
+            self.apply_size_event(SizeEvent::InodeLocked);
+            let generation = self.get_state().size.get_generation();
+            self.apply_size_event(SizeEvent::Observed { generation, kernel_size: 0, file_size: 0 });
+        }
     }
 
     /// Returns without the lock once a later call has taken it.
@@ -102,7 +114,8 @@ impl Node {
 
     /// Sends the attributes to the kernel, unless that can raise the size before an earlier update has zeroed the last page.
     pub(super) async fn start_size_update(&self) -> Result<Option<oneshot::Receiver<()>>, NoControlDescriptor> {
-        match self.has_handle(HandleId::is_mappable) {
+        // A raise has effect during any call, and leaves the update nothing to zero.
+        match self.has_handle(HandleId::is_readable) {
             true => self.raise_kernel_size().await,
             false => self.raised_size.set(None),
         }

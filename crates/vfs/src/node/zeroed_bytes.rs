@@ -207,6 +207,12 @@ impl Node {
         self.wait_for_size_raise().await;
     }
 
+    /// Like [`Self::raise_kernel_size`], but it does not join a raise that can be for an earlier size.
+    pub(super) async fn raise_to_current_size(&self) {
+        self.wait_for_size_raise().await;
+        self.raise_kernel_size().await;
+    }
+
     pub(super) async fn wait_for_size_raise(&self) {
         self.wait_until(|_| !self.is_raising_size.get()).await;
     }
@@ -245,9 +251,7 @@ impl Node {
     pub(super) async fn prepare_extension(&self, file_size: u64, end: u64) -> Result<(), Error> {
         if self.get_state().size.is_stale() && self.has_handle(HandleId::is_mappable) {
             self.wait_for_zeroings_before(file_size, EDIT_TIMEOUT).await;
-            // An earlier raise can be for the size before the grant.
-            self.wait_for_size_raise().await;
-            self.raise_kernel_size().await;
+            self.raise_to_current_size().await;
             if self.raised_size.get().is_some_and(|kernel_size| kernel_size < file_size.min(end)) {
                 return Err(Error::StaleSize);
             }

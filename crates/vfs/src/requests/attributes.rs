@@ -56,7 +56,17 @@ impl Vfs {
     pub fn get_control_attributes(&self, node: NodeId) -> Option<Attributes> {
         let handle = self.find_handle(node)?;
         handle.node.prepare_size_reply(handle.file.get_size());
-        Some(handle.file.get_known_attributes())
+        Some(self.add_mapped_blocks(node, handle.file.get_known_attributes()))
+    }
+
+    /// Call for each reply with the `attributes` of `node`. A store can have filled any hole, and programs skip a file that has
+    /// no blocks.
+    pub fn add_mapped_blocks(&self, node: NodeId, attributes: Attributes) -> Attributes {
+        let Some(node) = self.find_node(node).filter(|node| node.may_have_dirty_pages()) else { return attributes };
+        // A new mtime or size makes the kernel drop the pages.
+        drop(node.start_mapping_change());
+        let min_bytes = attributes.size.min(self.mount.features.page_bytes);
+        Attributes { allocated_bytes: attributes.allocated_bytes.max(min_bytes), ..attributes }
     }
 
     /// For how long the kernel may keep the attributes of `node`, or `None` if it has no handle.
@@ -73,6 +83,23 @@ impl Vfs {
         })
     }
 
+    /// Serves a truncation through the handle `id` if it is the kernel's own, after a failed write. That write has had no effect
+    /// to undo. `is_explicit` tells whether the thread is known to be in `ftruncate`, which is slow.
+    pub async fn skip_kernel_truncation(
+        &self,
+        thread: u32,
+        id: HandleId,
+        size: u64,
+        is_explicit: impl AsyncFnOnce() -> bool,
+    ) -> Option<Attributes> {
+        let handle = self.get_handle(id).ok()?;
+        if !handle.node.may_undo_failed_write(&handle.file, thread, size).await || is_explicit().await {
+            return None;
+        }
+        handle.node.skip_truncation();
+        Some(handle.file.get_known_attributes())
+    }
+
     /// Serves an attribute change of any kind of inode. `handle` is that of `ftruncate`.
     pub async fn set_attributes(
         &self,
@@ -85,12 +112,15 @@ impl Vfs {
     ) -> Result<Attributes, Error> {
         if let Some(size) = size {
             let _truncation = self.mount.start_truncation(node);
-            let attributes = self.truncate_node(caller, node, inode, handle, size).await?;
-            if changes == AttributeChanges::default() {
-                return Ok(attributes);
-            }
-            let result = caller.client.set_attributes(inode, changes).await;
-            return Ok(result.map_err(|error| caller.client.mark_outcome_unknown(inode, error))?);
+            let change = async {
+                let attributes = self.truncate_node(caller, node, inode, handle, size).await?;
+                if changes == AttributeChanges::default() {
+                    return Ok(attributes);
+                }
+                let result = caller.client.set_attributes(inode, changes).await;
+                Ok(result.map_err(|error| caller.client.mark_outcome_unknown(inode, error))?)
+            };
+            return caller.client.run_as_truncation(change).await;
         }
         let handle = self.find_handle(node);
         if handle.is_some() && (changes.mode.is_some() || changes.uid.is_some() || changes.gid.is_some()) {
@@ -143,9 +173,7 @@ impl Vfs {
     ) -> Result<Attributes, Error> {
         let file = caller.client.open_file(inode, OpenOptions::WRITE).await?;
         let file = self.match_node_version(caller.thread, node, file)?;
-        let handle = self
-            .attach_file(UNKNOWN_THREAD, node, file, OpenFlags { options: OpenOptions::WRITE, is_append: false })
-            .await;
+        let handle = self.attach_file(UNKNOWN_THREAD, node, file, OpenFlags::new(OpenOptions::WRITE)).await;
         handle.is_released.set(true);
         handle.file.run_as_new_handle(handle.node.set_size(&handle.file, caller.thread, size)).await?;
         // With a further writer, returning the delegation would need the inode lock, which the caller holds.
@@ -153,6 +181,7 @@ impl Vfs {
             true => handle.file.sync().await?,
             false => handle.file.release_handle().await?,
         }
+        handle.node.commit_skipped_stores();
         Ok(handle.file.get_known_attributes())
     }
 }

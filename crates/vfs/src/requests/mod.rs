@@ -38,7 +38,15 @@ impl Vfs {
         client.enable_page_caches();
         let (features, table, open_nodes) = (kernel.get_features(), RefCell::default(), RefCell::default());
         Self {
-            mount: Rc::new(Mount { client, kernel, features, table, open_nodes, truncated_nodes: RefCell::default() }),
+            mount: Rc::new(Mount {
+                client,
+                kernel,
+                features,
+                table,
+                open_nodes,
+                truncated_nodes: RefCell::default(),
+                mapping_changes: RefCell::default(),
+            }),
             handles: RefCell::default(),
             handle_count: Cell::new(0),
             refused_threads: RefCell::default(),

@@ -10,15 +10,22 @@ const WRITABLE: u64 = 4;
 const MAPPABLE: u64 = 8;
 const APPEND: u64 = 16;
 const EXECUTING: u64 = 32;
+const SYNCHRONOUS: u64 = 64;
 const FLAG_BIT_COUNT: u32 = 8;
 
 #[derive(Clone, Copy)]
 pub struct OpenFlags {
     pub options: OpenOptions,
     pub is_append: bool,
+    /// `O_DSYNC` or `O_SYNC`, which `fcntl` cannot change.
+    pub is_synchronous: bool,
 }
 
 impl OpenFlags {
+    pub const fn new(options: OpenOptions) -> Self {
+        Self { options, is_append: false, is_synchronous: false }
+    }
+
     /// The options with which to open or create the file.
     pub fn get_open_options(self) -> OpenOptions {
         OpenOptions { claims_mapping: self.options.access == AccessMask::READ_WRITE && !self.is_append, ..self.options }
@@ -46,6 +53,7 @@ impl HandleId {
             (is_write_only || is_read_write, WRITABLE),
             (is_read_write && (!is_direct || features.can_map_direct_handles), MAPPABLE),
             (flags.is_append, APPEND),
+            (flags.is_synchronous, SYNCHRONOUS),
             (access == AccessMask::EXECUTE, EXECUTING),
         ];
         let bits: u64 = properties.iter().filter(|(is_set, _)| *is_set).map(|(_, bit)| bit).sum();
@@ -69,6 +77,10 @@ impl HandleId {
         self.0 & APPEND != 0
     }
 
+    pub fn is_synchronous(self) -> bool {
+        self.0 & SYNCHRONOUS != 0
+    }
+
     /// Whether the handle can be mapped shared and writable.
     pub fn is_mappable(self) -> bool {
         self.0 & MAPPABLE != 0
@@ -81,7 +93,7 @@ mod tests {
 
     fn get_kind(options: OpenOptions, is_append: bool, can_map_direct_handles: bool) -> (bool, bool) {
         let features = KernelFeatures { page_bytes: 4096, can_map_direct_handles, may_read_dropped_pages: false };
-        let id = HandleId::new(1, OpenFlags { options, is_append }, features, false);
+        let id = HandleId::new(1, OpenFlags { is_append, ..OpenFlags::new(options) }, features, false);
         (id.is_direct(), id.is_mappable())
     }
 

@@ -2,6 +2,7 @@
 
 pub mod bursts;
 pub mod handle_id;
+pub mod last_write;
 pub mod node_table;
 pub mod padding;
 pub mod pages;
@@ -18,6 +19,7 @@ pub const UNKNOWN_THREAD: u32 = 0;
 #[derive(Default)]
 pub struct NodeState {
     pub bursts: bursts::Bursts,
+    pub last_write: Option<last_write::LastWrite>,
     pub padding: padding::Padding,
     pub pages: pages::PageState,
     pub readers: readers::Readers,

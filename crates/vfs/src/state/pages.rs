@@ -1,6 +1,6 @@
 //! Which pages the kernel can have of a node, and the running requests that keep pages or the inode locked.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::ops::Range;
 use std::time::Duration;
 
@@ -9,6 +9,10 @@ use super::UNKNOWN_THREAD;
 pub const ALL_PAGES: Range<u64> = 0..1 << 62;
 /// The lowest limit that a kernel has for one request.
 pub const MIN_FULL_FILL_BYTES: u64 = 128 << 10;
+/// The unit in which the offsets of the pages are recorded. One probe for write-backs covers it.
+pub const WINDOW_BYTES: u64 = 1 << 30;
+/// The offsets of the pages from before the open are unknown. A longer file does not keep those once it can be mapped.
+pub const MAX_INHERITED_BYTES: u64 = 16 * WINDOW_BYTES;
 const MAX_CONTINUATION_COUNT: usize = 64;
 
 /// Something that is in progress on a node.
@@ -16,7 +20,7 @@ const MAX_CONTINUATION_COUNT: usize = 64;
 pub enum Activity {
     /// The kernel keeps `pages` locked, and they have no data. It locks all pages of a read-ahead at once, and sends its
     /// requests one at a time, so further pages can be locked too. It reports no error of a read-ahead.
-    Fill { pages: Range<u64>, start_time: Duration, is_read_ahead: bool },
+    Fill { pages: Range<u64>, thread: u32, start_time: Duration, is_read_ahead: bool },
     /// Each of `pages` is either locked or has data.
     CachedWrite { pages: Range<u64> },
     /// Its caller holds the inode lock.
@@ -25,6 +29,8 @@ pub enum Activity {
     EditWait,
     /// A write that bypasses the page cache. Unlike during other edits, the kernel adopts attributes meanwhile.
     DirectWrite,
+    /// A copy into the node, from its request to its reply. The kernel can ignore all attributes meanwhile.
+    Copy,
     /// A copy into the node waits for its source, and its caller holds the inode lock.
     SourceWait,
     /// A recall waits for the running reads, and new ones wait for it.
@@ -41,8 +47,12 @@ pub enum PageEvent {
         thread: u32,
         range: Range<u64>,
     },
-    /// The kernel has got pages without a fill.
+    /// The kernel had pages of the current version at the open.
     Populated,
+    /// A cached write has given data to the pages in this range.
+    Written(Range<u64>),
+    /// A handle that can be mapped has read without pages.
+    ReadDirectly,
     /// The kernel had pages of another version at the open.
     FoundOutdated,
     CachedWriteEnded,
@@ -66,6 +76,9 @@ pub struct LockedPages {
 pub struct PageState {
     has_pages: bool,
     has_outdated_pages: bool,
+    has_inherited_pages: bool,
+    /// The indexes of the windows that have got pages since the open, or since all were dropped.
+    filled_windows: BTreeSet<u64>,
     activities: Vec<Activity>,
     /// Covers the fills since the last cached write. The thread is unknown if they were by several.
     recent_fills: Option<(u32, Range<u64>)>,
@@ -90,13 +103,17 @@ impl PageState {
                 let (other_thread, other) = self.recent_fills.take().unwrap_or((thread, range.clone()));
                 let thread = if thread == other_thread { thread } else { UNKNOWN_THREAD };
                 self.recent_fills = Some((thread, other.start.min(range.start)..other.end.max(range.end)));
-                self.has_pages = true;
+                self.record_pages(range);
             }
-            PageEvent::Populated => self.has_pages = true,
+            PageEvent::Populated => (self.has_pages, self.has_inherited_pages) = (true, true),
+            PageEvent::Written(range) => self.record_pages(range),
+            PageEvent::ReadDirectly => self.has_pages = true,
             PageEvent::FoundOutdated => (self.has_pages, self.has_outdated_pages) = (true, true),
             PageEvent::CachedWriteEnded => self.recent_fills = None,
             PageEvent::AllDropped => {
-                (self.has_pages, self.has_outdated_pages, self.recent_fills) = (false, false, None)
+                (self.has_pages, self.has_outdated_pages, self.recent_fills) = (false, false, None);
+                self.has_inherited_pages = false;
+                self.filled_windows.clear();
             }
             PageEvent::FillEnded { thread, range } => {
                 self.continuations.retain(|&continuation| continuation != (thread, range.start));
@@ -107,6 +124,29 @@ impl PageState {
             }
             PageEvent::ReadAheadRefused => self.refusal_count += 1,
         }
+    }
+
+    fn record_pages(&mut self, range: Range<u64>) {
+        self.has_pages = true;
+        self.filled_windows.extend(range.start / WINDOW_BYTES..range.end.div_ceil(WINDOW_BYTES));
+    }
+
+    pub fn has_inherited_pages(&self) -> bool {
+        self.has_inherited_pages
+    }
+
+    /// Unlike [`Self::has_pages`], it does not count direct reads.
+    pub fn has_filled_pages(&self) -> bool {
+        self.has_inherited_pages || !self.filled_windows.is_empty()
+    }
+
+    /// The parts of `range` in which pages can be dirty, each within one window.
+    pub fn list_filled_ranges(&self, range: &Range<u64>) -> Vec<Range<u64>> {
+        let inherited_count = if self.has_inherited_pages { MAX_INHERITED_BYTES / WINDOW_BYTES } else { 0 };
+        let later_windows = self.filled_windows.range(inherited_count.max(range.start / WINDOW_BYTES)..).copied();
+        let offsets = (0..inherited_count).chain(later_windows).map(|index| index * WINDOW_BYTES);
+        let offsets = offsets.take_while(|&offset| offset < range.end);
+        offsets.filter_map(|offset| intersect_ranges(&(offset..offset + WINDOW_BYTES), range)).collect()
     }
 
     /// Whether a fill at `offset` can be the rest of a read-ahead.
@@ -138,11 +178,15 @@ impl PageState {
     }
 
     pub fn find_oldest_fill_time(&self) -> Option<Duration> {
-        let get_time = |activity: &Activity| match activity {
-            Activity::Fill { start_time, .. } => Some(*start_time),
+        self.iter_fills().map(|(_, start_time)| start_time).min()
+    }
+
+    /// The thread and the start time of each running fill.
+    pub fn iter_fills(&self) -> impl Iterator<Item = (u32, Duration)> {
+        self.activities.iter().filter_map(|activity| match *activity {
+            Activity::Fill { thread, start_time, .. } => Some((thread, start_time)),
             _ => None,
-        };
-        self.activities.iter().filter_map(get_time).min()
+        })
     }
 
     /// A part of `range` at which a call of the kernel can wait for a request. That of a fill comes first.
@@ -167,6 +211,19 @@ impl PageState {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn only_windows_with_pages_are_listed() {
+        let (mut state, offset) = (PageState::default(), 1 << 61);
+        state.handle_event(PageEvent::ReadDirectly);
+        assert_eq!(state.list_filled_ranges(&ALL_PAGES), []);
+        state.handle_event(PageEvent::Filled { thread: 7, range: offset - 4096..offset + 4096 });
+        assert_eq!(state.list_filled_ranges(&(0..offset + 8)), [offset - WINDOW_BYTES..offset, offset..offset + 8]);
+        state.handle_event(PageEvent::Populated);
+        assert_eq!(state.list_filled_ranges(&ALL_PAGES).len(), 18);
+        state.handle_event(PageEvent::AllDropped);
+        assert_eq!(state.list_filled_ranges(&ALL_PAGES), []);
+    }
 
     #[test]
     fn only_another_threads_fill_can_overtake_a_write() {

@@ -30,6 +30,10 @@ pub enum SizeEvent {
     SizeForced {
         thread: u32,
     },
+    /// After the next reply, the owner of the inode lock drops pages like a truncation.
+    PageDropExpected,
+    /// The file has become shorter, and the mount has no control descriptor.
+    ShrunkWithoutUpdate,
     /// After the next reply, the owner of the inode lock can zero the pages from `size` on.
     ZeroingExpected {
         size: u64,
@@ -72,6 +76,12 @@ pub struct SizeState {
     has_unconfirmed_growth: bool,
     zeroing_size: Option<u64>,
     running_update_count: usize,
+    started_update_count: u64,
+    /// The value of `started_update_count` when the size last became stale.
+    invalidated_at: u64,
+    may_truncation_continue: bool,
+    /// The kernel's size can be too large, and the mount can neither read nor lower it.
+    is_unverified: bool,
 }
 
 impl SizeState {
@@ -93,7 +103,10 @@ impl SizeState {
             SizeEvent::SizeForced { thread } => {
                 self.start_call(thread);
                 (self.is_forced, self.generation) = (true, self.generation + 1);
+                self.may_truncation_continue = true;
             }
+            SizeEvent::PageDropExpected => self.may_truncation_continue = true,
+            SizeEvent::ShrunkWithoutUpdate => self.is_unverified = true,
             SizeEvent::ZeroingExpected { size } => self.zeroing_size = Some(size),
             SizeEvent::RequestArrived { thread } => {
                 if thread != UNKNOWN_THREAD && self.unfinished_thread == Some(thread) {
@@ -109,7 +122,10 @@ impl SizeState {
                     (self.unfinished_thread, self.is_forced) = (None, false);
                 }
             }
-            SizeEvent::UpdateStarted => self.running_update_count += 1,
+            SizeEvent::UpdateStarted => {
+                self.running_update_count += 1;
+                self.started_update_count += 1;
+            }
             SizeEvent::UpdateEnded => self.running_update_count -= 1,
             SizeEvent::Observed { generation, .. } if generation != self.generation => {}
             SizeEvent::Observed { kernel_size, file_size, .. } => {
@@ -125,6 +141,7 @@ impl SizeState {
     fn invalidate_size(&mut self, is_shorter: bool) {
         (self.is_stale, self.is_unbounded, self.is_forced) = (true, true, false);
         self.has_shrunk |= is_shorter;
+        self.invalidated_at = self.started_update_count;
         self.generation += 1;
     }
 
@@ -134,7 +151,7 @@ impl SizeState {
     }
 
     fn end_call(&mut self) {
-        self.zeroing_size = None;
+        (self.zeroing_size, self.may_truncation_continue) = (None, false);
         // The call can have changed a stale size after a running query has read it.
         self.generation += u64::from(self.unfinished_thread.take().is_some() && self.is_stale);
         if std::mem::take(&mut self.is_forced) {
@@ -173,13 +190,30 @@ impl SizeState {
         self.may_write_continue
     }
 
-    /// Whether the kernel can still be dropping the pages after a truncation. It ignores other sizes until then.
+    /// Whether the kernel can still be dropping the pages after a truncation, a copy or an allocation. It ignores other sizes until then.
     pub fn may_truncation_continue(&self) -> bool {
-        self.is_forced
+        self.may_truncation_continue
     }
 
     pub fn has_unconfirmed_growth(&self) -> bool {
         self.has_unconfirmed_growth
+    }
+
+    pub fn has_had_update(&self) -> bool {
+        self.started_update_count > 0
+    }
+
+    pub fn get_started_update_count(&self) -> u64 {
+        self.started_update_count
+    }
+
+    /// The updates for the present size that have started after the first `update_count`. Call only while the size is stale.
+    pub fn count_ignored_updates_since(&self, update_count: u64) -> u64 {
+        self.started_update_count - update_count.max(self.invalidated_at)
+    }
+
+    pub fn is_unverified(&self) -> bool {
+        self.is_unverified
     }
 
     pub fn has_running_update(&self) -> bool {

@@ -15,10 +15,10 @@ use pandofs_vfs::fake::{Descriptor, FakeMount};
 pub const AUSTIN: SiteId = SiteId(0);
 pub const MUNICH: SiteId = SiteId(1);
 pub const PATH: &[u8] = b"file";
-pub const READ: OpenFlags = OpenFlags { options: OpenOptions::READ, is_append: false };
-pub const WRITE: OpenFlags = OpenFlags { options: OpenOptions::WRITE, is_append: false };
-pub const READ_WRITE: OpenFlags = OpenFlags { options: OpenOptions::READ_WRITE, is_append: false };
-pub const APPEND: OpenFlags = OpenFlags { options: OpenOptions::WRITE, is_append: true };
+pub const READ: OpenFlags = OpenFlags::new(OpenOptions::READ);
+pub const WRITE: OpenFlags = OpenFlags::new(OpenOptions::WRITE);
+pub const READ_WRITE: OpenFlags = OpenFlags::new(OpenOptions::READ_WRITE);
+pub const APPEND: OpenFlags = OpenFlags { is_append: true, ..OpenFlags::new(OpenOptions::WRITE) };
 const SEED_COUNT: u64 = 3;
 
 pub struct Fixture {
@@ -62,7 +62,7 @@ impl Fixture {
 
     pub async fn rewrite_file(&self, mount: &Rc<FakeMount>, content: &[u8]) {
         let options = OpenOptions { truncate: true, ..OpenOptions::WRITE };
-        let writer = self.open_file(mount, OpenFlags { options, is_append: false }).await;
+        let writer = self.open_file(mount, OpenFlags::new(options)).await;
         writer.write_at(0, content).await.unwrap();
         writer.close().await.unwrap();
     }

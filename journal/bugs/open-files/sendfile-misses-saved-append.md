@@ -1,0 +1,10 @@
+# `sendfile` missed a saved append
+
+Found by a model tester.
+
+- **Symptom.** It returned 0 for bytes whose `close` had returned, and a mapping raised `SIGBUS`.
+- **Cause.** By reading, the kernel's size lagged in three ways: after a misplaced append of the reader's mount, after a commit had waived that mount's refresh, and
+  while an update waited for a page. Which of them the case meets was not traced.
+- **Fix.** An edit raises the size of a node with readers before its reply. A growth always reaches such a node by a raise, which waits for nothing.
+- **Cost.** Two `statx` calls and a notification for each such change. Not measured.
+- **Test.** `tests/cases/sendfile_misses_saved_append.py`.

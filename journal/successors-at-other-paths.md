@@ -6,6 +6,8 @@ A job that repeats `rm step1; write step2` has none of its files for most of the
 [recovery points](recovery-points.md) rare, all of them can fall into those gaps. The site then holds no step, although the lag has passed many. In a simulated
 cluster, steps 48 to 59 were all lost, and step 48 was outside the lag. A successful `sync` did not protect a step either.
 
+The series and the measurement by timestamps that this entry chose were [removed later](completeness-from-rows.md), in favor of its first option.
+
 ## Options
 
 All figures are from simulated clusters with a link of 5 Mbit/s.

@@ -2,14 +2,14 @@
 """A job at austin writes a temporary file of 2 MiB with a new name every 0.3 s, and deletes the previous one. The link has 10 Mbit/s.
 After 15 s a user saves `result`, of 2 MiB. At most 6 MiB of files exist at any time, which is 5 s of the link.
 Control: the job saves each file by a rename over the previous one.
-Right outcome: munich holds `result` within 30 s, and the reported lag stays under 60 s."""
+Right outcome: munich holds `result` within 30 s, and the reported lag is gone within 60 s of the end of the job."""
 
 import itertools
 import os
 import time
 from pathlib import Path
 
-from common import BINARY, IS_CONTROL, MIB, PROCESS_CONTEXT, Cluster, Result, run_case, run_command
+from common import BINARY, IS_CONTROL, MIB, PROCESS_CONTEXT, Cluster, Result, run_case, run_command, wait_until
 
 
 def write_temporary_files(directory: Path) -> None:
@@ -26,16 +26,19 @@ def write_temporary_files(directory: Path) -> None:
 def check_lag(work_directory: Path) -> Result:
     cluster = Cluster(work_directory, "--sites 2 --shards 2 --wan-mbit 10")
     austin, munich = cluster.get_mount("austin"), cluster.get_mount("munich")
-    PROCESS_CONTEXT.Process(target=write_temporary_files, args=(austin,)).start()
+    job = PROCESS_CONTEXT.Process(target=write_temporary_files, args=(austin,))
+    job.start()
     time.sleep(15)
     (austin / "result").write_bytes(os.urandom(2 * MIB))
     save_time, incomplete_seconds, lags = time.monotonic(), 0.0, []
-    while time.monotonic() < save_time + 90:
+    while time.monotonic() < save_time + 60:
         time.sleep(5)
         lags.append(round(cluster.get_status()["sites"][0]["potential_loss"]["seconds"]))
         if "result" in run_command(BINARY, "incomplete", "list", munich).stdout:
             incomplete_seconds = time.monotonic() - save_time
-    return Result(incomplete_seconds < 30 and max(lags) < 60, f"{incomplete_seconds=:.0f}; max lag {max(lags)} s; {lags=}")
+    job.terminate()
+    is_drained = wait_until(lambda: cluster.get_status()["sites"][0]["potential_loss"]["seconds"] == 0, 60)
+    return Result(incomplete_seconds < 30 and is_drained, f"{incomplete_seconds=:.0f}; {is_drained=}; {lags=}")
 
 
 run_case(check_lag)

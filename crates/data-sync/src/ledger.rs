@@ -1,18 +1,22 @@
 //! The versions in one origin's log on one shard that the site may lack, and which points need each of them.
 //!
-//! A ledger is rebuilt from the log after the settled point, so it needs no durable state.
+//! A ledger is rebuilt from the log after the settled point, so it needs no durable state. Its lifetimes only order the fetches and
+//! estimate their sizes. Whether a point is complete is read from the site's rows: see [`MissingVersions`].
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use pandofs_runtime::{HashMap, probe};
 
-use crate::successors::{OpenSeries, Succession};
+use crate::successors::Succession;
 use crate::{Creations, DiscardContext, FetchDirective, FetchReport, PointReport, RecoveryPoint};
 
-/// Beyond this, the scan of the log waits for fetches.
-const MAX_VERSION_COUNT: usize = 80_000;
+/// Beyond this, the oldest fetched versions are forgotten, and their discards count as those of missing versions.
+const MAX_FETCHED_COUNT: usize = 80_000;
+/// Only this much of the versions that can have a successor at another path competes with live files. There can be as many as the
+/// origin deletes in W, and a link serves older requests first.
+pub const MAX_URGENT_SUCCESSION_BYTES: u64 = 2 << 20;
 /// Beyond this, the oldest discards are summarized.
 const MAX_DISCARD_COUNT: usize = 20_000;
 
@@ -36,7 +40,29 @@ pub enum Ending {
     RenameOver,
 }
 
-/// The states of the site that have a version.
+/// An operation that ends the version of its subject.
+#[derive(Clone, Copy)]
+pub struct VersionEnd {
+    pub operation: VersionKey,
+    pub ending: Ending,
+    /// That of the chunks of its new version, or 0.
+    pub byte_count: u64,
+    /// The version that it discards, and its byte count. An operation of release 0.4.0 or earlier names none.
+    pub discarded: Option<(VersionKey, u64)>,
+    pub context: Option<DiscardContext>,
+}
+
+/// What the rows of a shard, as of one point, refer to and the site is not known to hold.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct MissingVersions {
+    /// Whether a version is missing that the origin has not freed, or rows remain to be read.
+    pub has_pending: bool,
+    pub has_unobtainable: bool,
+    /// Implies `has_unobtainable`.
+    pub has_freed: bool,
+}
+
+/// The states of the site that have a version, as far as the origin's log tells.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Lifetime {
     pub start: u64,
@@ -60,8 +86,6 @@ impl Lifetime {
 struct PendingVersion {
     lifetime: Lifetime,
     byte_count: u64,
-    is_unobtainable: bool,
-    is_freed: bool,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -100,10 +124,10 @@ struct Rewrite {
 /// A discarded version that the site should fetch.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct DiscardFetch {
-    /// Whether it only shortens the wait of a `sync`, so that all other data goes first.
+    /// Whether all other data goes first: it only shortens the wait of a `sync`, or earlier ones keep the link busy for its point.
     pub is_optional: bool,
     pub version: VersionKey,
-    /// The operation that has its manifest: its write, or one that names it as its predecessor.
+    /// The operation that has its manifest: its write, or one that names it.
     pub source: VersionKey,
 }
 
@@ -119,51 +143,44 @@ pub struct VersionLedger {
     summarized_discards: Option<RangeInclusive<u64>>,
     /// By subject.
     rewrites: HashMap<u64, Rewrite>,
-    series: OpenSeries,
+    /// The versions after the settled point that the site has fetched.
+    fetched: BTreeSet<VersionKey>,
     creations: Creations,
 }
 
 /// The origin's operations, in the order of its log.
 impl VersionLedger {
-    /// Call for an operation that ends a version of `operation.subject`, before [`Self::add_version`]. `byte_count` is that of the
-    /// chunks of its new version, or 0.
-    pub fn end_version(&mut self, operation: VersionKey, ending: Ending, byte_count: u64) {
+    /// Call before [`Self::add_version`].
+    pub fn end_version(&mut self, VersionEnd { operation, ending, byte_count, discarded, context }: VersionEnd) {
         let VersionKey { position, subject } = operation;
         self.continue_rewrite(operation, ending, byte_count);
         let last = self.versions.get_mut(&subject).and_then(|versions| versions.last_mut());
-        let Some(version) = last.filter(|version| version.lifetime.end.is_none()) else { return };
-        version.lifetime.end = Some(position);
-        let key = VersionKey { position: version.lifetime.start, subject };
+        let pending = last.filter(|version| version.lifetime.end.is_none()).map(|version| {
+            version.lifetime.end = Some(position);
+            (VersionKey { position: version.lifetime.start, subject }, version.byte_count)
+        });
+        let Some((key, discarded_bytes)) = discarded.or(pending) else { return };
         let role = match ending {
-            Ending::Edit if byte_count >= version.byte_count => return,
+            Ending::Edit if byte_count >= discarded_bytes => return,
             Ending::Edit | Ending::Truncation if byte_count > 0 => UNENDED_PREDECESSOR,
             Ending::Edit | Ending::Truncation | Ending::Unlink => Role::Undecided,
             Ending::UnlinkWithUnknownRewrite => UNENDED_PREDECESSOR,
             Ending::RenameOver => Role::Replaced,
         };
         // Of the versions of one transaction, only the last is ever visible.
-        if key.position < position {
-            self.discards
-                .insert(key, Discard { position, role, source: key, is_unobtainable: false, succession: None });
-            if matches!(ending, Ending::Edit | Ending::Truncation) {
-                self.add_rewrite(operation, key, Some(byte_count));
-            }
+        if key.position >= position || self.fetched.contains(&key) {
+            return;
         }
-    }
-
-    /// Call after [`Self::end_version`] for an operation that has a `context`.
-    pub fn add_discard_context(&mut self, operation: VersionKey, context: DiscardContext, rewrite_window: Duration) {
-        let VersionKey { position, subject } = operation;
-        let last = self.versions.get(&subject).and_then(|versions| versions.last());
-        let Some(version) = last.filter(|version| version.lifetime.end == Some(position)) else { return };
-        let key = VersionKey { position: version.lifetime.start, subject };
-        let Some(discard) = self.discards.get_mut(&key) else { return };
-        let positions = position..position.saturating_add(rewrite_window.as_nanos() as u64);
-        let succession =
-            Succession { uid: context.uid, positions, byte_count: version.byte_count, has_successor: false };
-        let replaced = self.series.add_discard(key, context, discard.succession.insert(succession));
-        if let Some(earlier) = replaced.and_then(|key| self.discards.get_mut(&key)?.succession.as_mut()) {
-            earlier.positions.end = position;
+        let source = if discarded.is_some() { operation } else { key };
+        let succession = context.map(|DiscardContext { uid, .. }| Succession {
+            uid,
+            position,
+            byte_count: discarded_bytes,
+            has_successor: false,
+        });
+        self.discards.insert(key, Discard { position, role, source, is_unobtainable: false, succession });
+        if matches!(ending, Ending::Edit | Ending::Truncation) {
+            self.add_rewrite(operation, key, Some(byte_count));
         }
     }
 
@@ -177,7 +194,7 @@ impl VersionLedger {
         let versions = self.versions.entry(key.subject).or_insert_with(|| Vec::with_capacity(1));
         self.version_count += usize::from(versions.pop_if(|last| last.lifetime.start == key.position).is_none());
         let lifetime = Lifetime { start: key.position, ..Lifetime::default() };
-        versions.push(PendingVersion { lifetime, byte_count, is_unobtainable: false, is_freed: false });
+        versions.push(PendingVersion { lifetime, byte_count });
     }
 
     /// Call for an operation that gives its subject the path of `predecessor`, which can belong to another shard. `byte_count` is that
@@ -248,14 +265,10 @@ impl VersionLedger {
 
     pub fn record_fetch(&mut self, key: VersionKey) {
         self.discards.remove(&key);
-        self.remove_versions(key.subject, key.position..=key.position);
-    }
-
-    /// Records that no site can supply a version that only points need. Unless it `is_freed`, the origin has not answered.
-    pub fn record_unobtainable_version(&mut self, key: VersionKey, is_freed: bool) {
-        if let Some(version) = self.find_version_mut(key) {
-            (version.is_unobtainable, version.is_freed) = (true, is_freed);
+        if self.fetched.insert(key) && self.fetched.len() > MAX_FETCHED_COUNT {
+            self.fetched.pop_first();
         }
+        self.remove_versions(key.subject, key.position..=key.position);
     }
 
     /// Records that no site can supply a discarded version.
@@ -296,10 +309,11 @@ impl VersionLedger {
     /// Forgets what no present or later point can need.
     pub fn follow_directive(&mut self, directive: &FetchDirective) {
         self.settled = self.settled.max(directive.settled);
-        self.discards = self.discards.split_off(&VersionKey { position: self.settled + 1, subject: 0 });
+        let first_unsettled = VersionKey { position: self.settled + 1, subject: 0 };
+        self.discards = self.discards.split_off(&first_unsettled);
+        self.fetched = self.fetched.split_off(&first_unsettled);
         self.summarized_discards.take_if(|positions| *positions.end() <= self.settled);
         self.creations.remove_through(self.settled);
-        self.series.remove_expired(self.scanned);
         self.record_creations(&directive.creations);
         let mut excess_count = self.discards.len().saturating_sub(MAX_DISCARD_COUNT);
         self.discards.retain(|key, discard| {
@@ -342,11 +356,11 @@ impl VersionLedger {
         self.version_count + self.discards.len()
     }
 
-    pub fn is_full(&self) -> bool {
-        self.version_count >= MAX_VERSION_COUNT
+    pub fn get_version_count(&self) -> usize {
+        self.version_count
     }
 
-    /// Whether [`Self::end_version`] can have an effect for `subject`.
+    /// Whether [`Self::end_version`] can have an effect for an operation of `subject` that names no version.
     pub fn has_subject(&self, subject: u64) -> bool {
         self.versions.contains_key(&subject) || self.rewrites.contains_key(&subject)
     }
@@ -362,30 +376,32 @@ impl VersionLedger {
         ended.any(|version| directive.list_incomplete_points().any(|point| version.lifetime.contains(point)))
     }
 
-    /// It has the points that the scan has reached. `is_incomplete` tells whether a version at a position is still being fetched.
+    /// It has the points that the scan has reached.
     pub fn create_report(
         &self,
         directive: &FetchDirective,
         is_out_of_space: bool,
-        is_incomplete: impl Fn(u64) -> bool,
+        find_missing: impl Fn(RecoveryPoint) -> MissingVersions,
     ) -> FetchReport {
         let list_versions = |point| self.versions.values().flatten().filter(move |each| each.lifetime.contains(point));
         let sum_bytes = |point| list_versions(point).map(|version| version.byte_count).fold(0, u64::saturating_add);
         let describe_point = |&(point, is_complete): &(RecoveryPoint, bool)| {
             let report = self.describe_discards(point, directive, is_out_of_space);
-            if is_complete || !is_incomplete(point.position) {
-                return report;
+            let missing = if is_complete { MissingVersions::default() } else { find_missing(point) };
+            PointReport {
+                is_incomplete: missing.has_pending || missing.has_freed,
+                is_unobtainable: missing.has_unobtainable,
+                is_freed: missing.has_freed,
+                missing_bytes: if missing.has_pending { u64::max(sum_bytes(point), 1) } else { 0 },
+                ..report
             }
-            let is_unobtainable = list_versions(point).any(|version| version.is_unobtainable);
-            let is_freed = is_unobtainable && list_versions(point).any(|version| version.is_freed);
-            PointReport { is_incomplete: true, is_unobtainable, is_freed, missing_bytes: sum_bytes(point), ..report }
         };
         let points = directive.points.iter().filter(|(point, _)| point.position <= self.scanned);
         let list_successions = || self.discards.values().filter_map(Discard::get_succession);
         let list_undecided = || list_successions().filter(|succession| !succession.has_successor);
         let find_known_position = |succession: &Succession| match directive.creations.has_user(succession.uid) {
             true => directive.creations_through,
-            false => succession.positions.start,
+            false => succession.position,
         };
         let (newest, newest_aged) =
             (directive.horizon.position, directive.get_aged_position(directive.horizon.position));
@@ -440,14 +456,16 @@ impl VersionLedger {
 
     /// Oldest first.
     pub fn list_discard_fetches(&self, directive: &FetchDirective) -> impl Iterator<Item = DiscardFetch> {
-        self.discards.iter().filter(|(_, discard)| !discard.is_unobtainable).filter_map(|(&version, discard)| {
+        let mut succession_bytes = 0u64;
+        self.discards.iter().filter(|(_, discard)| !discard.is_unobtainable).filter_map(move |(&version, discard)| {
             let is_awaited = discard.role == Role::Undecided && directive.awaited_discards.contains(&discard.position);
             let is_needed = list_positions(directive).any(|each| discard.is_needed(version, each, directive));
-            (is_needed || is_awaited).then_some(DiscardFetch {
-                is_optional: !is_needed,
-                version,
-                source: discard.source,
-            })
+            let mut is_optional = !is_needed;
+            if let Some(succession) = discard.get_succession().filter(|_| is_needed) {
+                is_optional = succession_bytes >= MAX_URGENT_SUCCESSION_BYTES;
+                succession_bytes = succession_bytes.saturating_add(succession.byte_count);
+            }
+            (is_needed || is_awaited).then_some(DiscardFetch { is_optional, version, source: discard.source })
         })
     }
 
@@ -496,7 +514,7 @@ impl Discard {
 
 /// Whether a present or later point can precede the whole successor.
 fn can_be_needed(succession: &Succession, directive: &FetchDirective) -> bool {
-    let newest = directive.horizon.position.max(succession.positions.start);
+    let newest = directive.horizon.position.max(succession.position);
     let mut positions = list_positions(directive).chain([newest]);
     positions.any(|position| succession.is_open_at(position, directive.get_aged_position(position)))
 }

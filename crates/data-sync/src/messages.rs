@@ -88,7 +88,7 @@ pub struct PointReport {
     pub is_unobtainable: bool,
     /// Whether the origin has answered that it no longer holds such a version.
     pub is_freed: bool,
-    /// Without predecessors.
+    /// An estimate, without predecessors. It is 0 only if the origin has freed all missing versions.
     pub missing_bytes: u64,
     pub lacks_predecessor: bool,
     /// The missing versions that the point needs because their successors can have other paths.

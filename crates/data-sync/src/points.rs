@@ -34,6 +34,11 @@ impl Point {
         self.status < PointStatus::Complete
     }
 
+    /// Whether it is the incomplete point of a snapshot that a user relies on, and so is never replaced.
+    pub fn has_required_snapshot(&self) -> bool {
+        self.snapshot.is_some_and(|kind| kind != SnapshotKind::Scheduled)
+    }
+
     pub fn is_target(&self) -> bool {
         self.is_pending() && !self.is_marker && self.snapshot.is_none()
     }
@@ -152,7 +157,7 @@ impl RecoveryPoints {
     /// With the versions of each scheduled snapshot, a site behind a slow link would never catch up.
     fn accepts_snapshot(&self, kind: SnapshotKind, position: u64) -> bool {
         let is_earlier = |point: &Point| point.snapshot == Some(kind) && point.state.position < position;
-        kind == SnapshotKind::Manual || !self.points.iter().any(is_earlier)
+        kind != SnapshotKind::Scheduled || !self.points.iter().any(is_earlier)
     }
 
     /// Forgets the snapshots whose timestamps do not pass `exists`.
@@ -223,6 +228,11 @@ impl RecoveryPoints {
                 timestamp: self.last_cut.timestamp.max(last.timestamp),
             },
         }
+    }
+
+    /// The commit timestamp of the last merge with operations of the origin.
+    pub fn get_last_merge_timestamp(&self) -> u64 {
+        self.last_cut.timestamp
     }
 
     pub fn get_skip_timestamp(&self) -> u64 {

@@ -1,6 +1,6 @@
 //! The state machines together, for one shard. Positions and timestamps are nanoseconds of one clock.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use pandofs_runtime::codec::encode;
@@ -22,6 +22,8 @@ struct Site {
     ledger: VersionLedger,
     /// The missing versions, each with the position of its end.
     missing: Vec<(VersionKey, u64)>,
+    /// The missing versions that the origin does not supply, each with whether it has freed it.
+    unobtainable: BTreeMap<VersionKey, bool>,
     points: RecoveryPoints,
     tracker: PointTracker,
     markers: BTreeSet<u64>,
@@ -37,6 +39,7 @@ impl Site {
             origin: OriginTracker::new(WINDOW, Duration::ZERO),
             ledger: VersionLedger::default(),
             missing: Vec::new(),
+            unobtainable: BTreeMap::new(),
             points: RecoveryPoints::new(0, 0),
             tracker: PointTracker::new(WINDOW),
             markers: BTreeSet::new(),
@@ -63,7 +66,8 @@ impl Site {
 
     fn change_file(&mut self, subject: u64, ending: Ending, byte_count: u64) -> VersionKey {
         let key = self.create_operation(subject);
-        self.ledger.end_version(key, ending, byte_count);
+        let context = (ending == Ending::Unlink).then_some(DiscardContext { uid: UID, name_classes: [0; 2] });
+        self.ledger.end_version(VersionEnd { operation: key, ending, byte_count, discarded: None, context });
         for (_, end) in self.missing.iter_mut().filter(|(version, _)| version.subject == subject) {
             *end = key.position.min(*end);
         }
@@ -84,9 +88,18 @@ impl Site {
         self.write_file(subject, byte_count)
     }
 
-    fn unlink_file(&mut self, subject: u64, name_classes: [u64; 2]) {
-        let operation = self.change_file(subject, Ending::Unlink, 0);
-        self.ledger.add_discard_context(operation, DiscardContext { uid: UID, name_classes }, WINDOW);
+    fn unlink_file(&mut self, subject: u64) {
+        self.change_file(subject, Ending::Unlink, 0);
+    }
+
+    fn find_missing_versions(&self, point: RecoveryPoint) -> MissingVersions {
+        let versions = self.missing.iter().filter(|&&(key, end)| (key.position..end).contains(&point.position));
+        let states = Vec::from_iter(versions.map(|(key, _)| self.unobtainable.get(key).copied()));
+        MissingVersions {
+            has_pending: states.iter().any(|&state| state != Some(true)),
+            has_unobtainable: states.iter().any(Option::is_some),
+            has_freed: states.contains(&Some(true)),
+        }
     }
 
     fn fetch_version(&mut self, key: VersionKey) {
@@ -145,9 +158,8 @@ impl Site {
             let directive = self.get_directive();
             self.ledger.advance_scan(self.position);
             self.ledger.follow_directive(&directive);
-            let is_incomplete =
-                |position| self.missing.iter().any(|&(key, end)| (key.position..end).contains(&position));
-            let report = &self.ledger.create_report(&directive, self.is_out_of_space, is_incomplete);
+            let find_missing = |point| self.find_missing_versions(point);
+            let report = &self.ledger.create_report(&directive, self.is_out_of_space, find_missing);
             let origin = &self.origin.get_status(self.now);
             let poll = PollResult { report, origin, is_origin_reachable: true, state: self.get_state() };
             self.tracker.handle_poll(&mut self.points, &poll, self.now);
@@ -178,7 +190,7 @@ fn a_deleted_version_is_needed_if_its_user_creates_a_file_within_the_window() {
     {
         let mut site = Site::new();
         let version = site.write_file(1, 100);
-        site.unlink_file(1, [0, 1]);
+        site.unlink_file(1);
         let marker = site.start_sync();
         site.run_seconds(seconds);
         site.create_file(2, uid, 100);
@@ -190,21 +202,57 @@ fn a_deleted_version_is_needed_if_its_user_creates_a_file_within_the_window() {
 }
 
 #[test]
-fn only_a_later_discard_of_its_series_replaces_a_deleted_version() {
-    for (name_classes, byte_count, is_replaced) in
-        [([0, 3], 120, true), ([2, 1], 120, true), ([2, 3], 120, false), ([0, 1], 50, false)]
-    {
+fn a_later_temporary_file_does_not_replace_a_deleted_version() {
+    let mut site = Site::new();
+    let first = site.create_file(1, UID, 100);
+    site.unlink_file(1);
+    let second = site.create_file(2, UID, 100);
+    site.unlink_file(2);
+    site.merge_cut();
+    site.create_file(3, UID, 100);
+    site.merge_cut();
+    site.run_seconds(1);
+    assert_eq!(site.list_fetches(), [(first, false), (second, false)]);
+}
+
+#[test]
+fn an_outage_of_the_origin_does_not_end_the_need_for_a_deleted_version() {
+    let mut site = Site::new();
+    let version = site.write_file(1, 100);
+    site.unlink_file(1);
+    site.merge_cut();
+    site.is_origin_available = false;
+    site.run_seconds(2 * WINDOW_SECONDS);
+    site.is_origin_available = true;
+    let fragment = site.create_file(2, UID, 1);
+    site.fetch_version(fragment);
+    let marker = site.start_sync();
+    site.write_file(2, 100);
+    site.merge_cut();
+    site.run_seconds(2 * WINDOW_SECONDS);
+    assert_eq!((site.get_sync_result(marker), site.list_fetches()), (None, vec![(version, false)]));
+}
+
+#[test]
+fn a_named_discard_is_needed_unless_the_site_has_fetched_its_version() {
+    for is_fetched in [false, true] {
         let mut site = Site::new();
-        let first = site.create_file(1, UID, 100);
-        site.unlink_file(1, [0, 1]);
-        let second = site.create_file(2, UID, byte_count);
-        site.unlink_file(2, name_classes);
-        site.merge_cut();
-        site.create_file(3, UID, 100);
-        site.merge_cut();
-        site.run_seconds(1);
-        let expected = [(first, false), (second, false)];
-        assert_eq!(site.list_fetches(), expected[usize::from(is_replaced)..], "{name_classes:?}, {byte_count}");
+        let version = site.create_operation(1);
+        if is_fetched {
+            site.fetch_version(version);
+        }
+        let (operation, discarded) = (site.create_operation(1), Some((version, 100)));
+        site.ledger.end_version(VersionEnd {
+            operation,
+            ending: Ending::Edit,
+            byte_count: 5,
+            discarded,
+            context: None,
+        });
+        let marker = site.start_sync();
+        site.run_seconds(2 * WINDOW_SECONDS);
+        assert_eq!(site.get_sync_result(marker).is_some(), is_fetched);
+        assert_eq!(site.list_fetches() == [(version, false)], !is_fetched);
     }
 }
 
@@ -212,7 +260,7 @@ fn only_a_later_discard_of_its_series_replaces_a_deleted_version() {
 fn a_large_deleted_version_is_skipped_for_a_point_that_has_its_small_successor() {
     let mut site = Site::new();
     site.write_file(1, 1000);
-    site.unlink_file(1, [0, 1]);
+    site.unlink_file(1);
     for subject in 2..WINDOW_SECONDS + 8 {
         assert!(subject > WINDOW_SECONDS || site.get_settled() == 0, "subject={subject}");
         let version = site.create_file(subject, UID, 1);
@@ -366,7 +414,7 @@ fn a_manual_snapshot_stays_pending_and_delays_sync_unless_the_origin_has_freed_i
         let snapshot = site.take_snapshot(SnapshotKind::Manual);
         site.change_file(1, Ending::RenameOver, 0);
         let marker = site.start_sync();
-        site.ledger.record_unobtainable_version(version, is_freed);
+        site.unobtainable.insert(version, is_freed);
         site.run_seconds(3 * WINDOW_SECONDS);
         assert_eq!(site.get_sync_result(marker).is_some(), is_freed);
         assert_eq!(site.get_settled() >= version.position, is_freed);
@@ -375,6 +423,27 @@ fn a_manual_snapshot_stays_pending_and_delays_sync_unless_the_origin_has_freed_i
         site.run_seconds(1);
         assert_eq!(site.get_sync_result(marker), Some(true));
         assert_eq!(site.points.list_incomplete_snapshots().count(), usize::from(is_freed));
+    }
+}
+
+#[test]
+fn a_manual_or_undo_snapshot_stays_pending_until_only_freed_versions_are_missing() {
+    for kind in [SnapshotKind::Manual, SnapshotKind::Undo] {
+        let mut site = Site::new();
+        let [freed, intact] = [1, 2].map(|subject| site.write_file(subject, 100));
+        site.merge_cut();
+        let snapshot = site.take_snapshot(kind);
+        for subject in [1, 2] {
+            site.change_file(subject, Ending::RenameOver, 0);
+        }
+        let marker = site.start_sync();
+        site.unobtainable.insert(freed, true);
+        site.run_seconds(3 * WINDOW_SECONDS);
+        assert_eq!(site.get_sync_result(marker), None, "{kind:?}");
+        site.fetch_version(intact);
+        site.run_seconds(1);
+        assert_eq!(site.get_sync_result(marker), Some(true), "{kind:?}");
+        assert_eq!(Vec::from_iter(site.points.list_incomplete_snapshots()), [snapshot]);
     }
 }
 

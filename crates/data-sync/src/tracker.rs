@@ -7,7 +7,6 @@ use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use pandofs_runtime::probe;
-use pandofs_types::SnapshotKind;
 
 use crate::active_clock::ActiveClock;
 use crate::points::{Point, PointStatus};
@@ -156,7 +155,7 @@ impl PointTracker {
     /// R2 and R4.
     fn update_statuses(&self, points: &mut RecoveryPoints, poll: &PollResult) {
         for index in points.get_settled_index() + 1..points.points.len() {
-            let awaits_snapshot = points.points[..index].iter().any(|each| each.snapshot == Some(SnapshotKind::Manual));
+            let awaits_snapshot = points.points[..index].iter().any(Point::has_required_snapshot);
             let point = &mut points.points[index];
             let Some(report) = poll.report.find_point(point.state) else { continue };
             if point.status == PointStatus::Incomplete && report.is_incomplete {
@@ -215,9 +214,9 @@ impl PointTracker {
             else {
                 return false;
             };
-            if point.snapshot == Some(SnapshotKind::Manual) {
-                // It outlasts a partition.
-                return report.is_freed;
+            if point.has_required_snapshot() {
+                // It outlasts a partition, and a freed version does not end the fetches of the others.
+                return report.is_freed && report.missing_bytes == 0;
             } else if report.is_unobtainable || point.is_target() && std::mem::replace(&mut has_target, true) {
                 return true;
             } else if point.is_marker {

@@ -1,25 +1,26 @@
 //! The manifests that operations and rows carry, as the store's attachments. Their subject is the file.
 
 use std::collections::BTreeSet;
+use std::convert::Infallible;
 use std::rc::Rc;
 
 use bytes::Bytes;
 use pandofs_chunks::{ChunkClient, ChunkError, Manifest, Priority};
-use pandofs_crdt::{Change, FileChange, FileRecord, Inode, Release, Timestamp, Version};
+use pandofs_crdt::{Change, FileChange, FileRecord, Inode, Release, Timestamp};
 use pandofs_data_sync::{DiscardContext, Ending};
 use pandofs_runtime::LocalBoxFuture;
-use pandofs_storage::Table;
-use pandofs_store::{AttachmentData, FetchError, NamedPredecessor, NeededVersion, Subject, SubjectNeeds};
+use pandofs_storage::{KeyRange, Retention, ScanLimit, Table};
+use pandofs_store::{AttachmentData, FetchError, LockId, NamedPredecessor, NeededVersion, Row, Subject, SubjectNeeds};
 use pandofs_transport::SiteId;
 
 use crate::application::NodeState;
 use crate::collection::FILE_GRACE_GENERATIONS;
-use crate::file::load_record;
+use crate::file::{RowSource, load_record};
 use crate::rewrites::Predecessor;
-use crate::rows::{RowKey, decode_stored};
+use crate::rows::RowKey;
 use crate::stream::{
-    is_rewrite, names_predecessors, peek_creator, peek_discard_context, peek_operation, peek_payload_inode,
-    peek_predecessor,
+    is_rewrite, names_predecessors, peek_creator, peek_discard_context, peek_discarded_version, peek_operation,
+    peek_payload_inode, peek_predecessor,
 };
 use crate::touches::is_part_of_rename;
 
@@ -92,6 +93,10 @@ impl AttachmentData for FileData {
         })
     }
 
+    fn identify_discarded_version(&self, payload: &[u8]) -> Option<NeededVersion> {
+        peek_discarded_version(payload).and_then(|version| describe_version(version.timestamp, &version.manifest))
+    }
+
     fn identify_discard_context(&self, payload: &[u8]) -> Option<DiscardContext> {
         peek_discard_context(payload)
     }
@@ -123,10 +128,12 @@ impl AttachmentData for FileData {
             needs.is_purge_due &= self.is_purge_due(Inode(id), &record);
             let copy_inodes = record.versions.iter().filter_map(|version| version.copy_inode);
             needs.related_ids.extend(copy_inodes.map(|inode| inode.0).chain([id]));
-            needs.versions.extend(
-                list_needed_versions(&record, can_be_lost)
-                    .filter_map(|version| describe_version(version.timestamp, &version.content.data)),
-            );
+            let hidden_timestamps = list_optional_timestamps(&record, can_be_lost);
+            for version in &record.versions {
+                let is_optional = hidden_timestamps.contains(&version.timestamp);
+                let versions = if is_optional { &mut needs.optional_versions } else { &mut needs.versions };
+                versions.extend(describe_version(version.timestamp, &version.content.data));
+            }
             needs.writes.extend(record.versions.iter().map(|each| (each.timestamp.origin, each.timestamp.time)));
             needs.deleted_at = needs.deleted_at.max(Some(record.changed_at));
             // Each write to an unlinked file postpones its purge.
@@ -136,11 +143,15 @@ impl AttachmentData for FileData {
         needs
     }
 
-    fn had_version(&self, table: &Table, id: u64, (writer, time): (SiteId, u64), commit_timestamp: u64) -> bool {
-        let Some(row) = table.get_as_of(&RowKey::File(Inode(id)).encode(), commit_timestamp) else { return false };
-        let record: FileRecord = decode_stored(&row);
-        let is_match = |version: &Version| (version.timestamp.origin, version.timestamp.time) == (writer, time);
-        record.overflow.has_unloaded_versions || record.versions.iter().any(is_match)
+    fn list_past_versions(&self, table: &Table, id: u64, commit_timestamp: u64) -> Vec<NeededVersion> {
+        let Ok(record) = load_record(Inode(id), &mut PastRows { table, commit_timestamp });
+        let versions = record.iter().flat_map(|record| &record.versions);
+        versions.filter_map(|version| describe_version(version.timestamp, &version.content.data)).collect()
+    }
+
+    fn find_last_change(&self, table: &Table, id: u64) -> Option<u64> {
+        let (key, limit) = (RowKey::File(Inode(id)).encode_inline(), ScanLimit::with_row_count(1));
+        table.list_row_history(&key, 0..=u64::MAX, &Retention::default(), limit).first().map(|state| state.timestamp)
     }
 
     fn is_attachment_missing(&self, descriptor: Bytes, site: SiteId) -> LocalBoxFuture<'static, Option<bool>> {
@@ -149,19 +160,37 @@ impl AttachmentData for FileData {
     }
 }
 
-/// Hidden versions count, like deleted files until they are purged, because a concurrent rename can reveal them. Those
-/// that a live file hides do not count if their writer passes `can_be_lost`: nothing would replace their lost data.
-fn list_needed_versions<'a>(
-    record: &'a FileRecord,
-    can_be_lost: &dyn Fn(SiteId) -> bool,
-) -> impl Iterator<Item = &'a Version> {
-    let mut versions = Vec::from_iter(&record.versions);
-    if !record.is_deleted() && versions.iter().any(|version| can_be_lost(version.timestamp.origin)) {
-        let copies = record.list_copies().into_iter().map(|(_, version)| version);
-        let visible = BTreeSet::from_iter(copies.chain(record.get_head_version()).map(|version| version.timestamp));
-        versions.retain(|version| !can_be_lost(version.timestamp.origin) || visible.contains(&version.timestamp));
+/// The rows of `table` as of `commit_timestamp`.
+struct PastRows<'a> {
+    table: &'a Table,
+    commit_timestamp: u64,
+}
+
+impl RowSource for PastRows<'_> {
+    type Error = Infallible;
+
+    fn get_row(&mut self, _: LockId, key: &[u8]) -> Result<Option<Bytes>, Infallible> {
+        Ok(self.table.get_as_of(key, self.commit_timestamp))
     }
-    versions.into_iter()
+
+    fn scan_rows(&mut self, _: LockId, prefix: &[u8]) -> Result<Vec<Row>, Infallible> {
+        Ok(self.table.scan_as_of(&KeyRange::with_prefix(prefix), self.commit_timestamp, ScanLimit::UNLIMITED).rows)
+    }
+}
+
+/// Hidden versions are needed, like deleted files until they are purged, because a concurrent rename can reveal them. Those
+/// that a live file hides are optional if their writer passes `can_be_lost`: nothing would replace their lost data.
+fn list_optional_timestamps(record: &FileRecord, can_be_lost: &dyn Fn(SiteId) -> bool) -> BTreeSet<Timestamp> {
+    let all_timestamps = record.versions.iter().map(|version| version.timestamp);
+    let mut timestamps =
+        BTreeSet::from_iter(all_timestamps.filter(|each| !record.is_deleted() && can_be_lost(each.origin)));
+    if !timestamps.is_empty() {
+        let copies = record.list_copies().into_iter().map(|(_, version)| version);
+        for version in copies.chain(record.get_head_version()) {
+            timestamps.remove(&version.timestamp);
+        }
+    }
+    timestamps
 }
 
 /// `None` if the version has no chunks.

@@ -10,7 +10,7 @@ use std::rc::Rc;
 
 use bytes::Bytes;
 use pandofs_chunks::Manifest;
-use pandofs_crdt::{DirectoryRecord, FileKind, FileRecord, Inode, Timestamp};
+use pandofs_crdt::{DirectoryRecord, FileKind, FileRecord, Inode, Timestamp, Version};
 use pandofs_protocol::NameHash;
 use pandofs_protocol::limits::MAX_DIRECTORY_DEPTH;
 use pandofs_runtime::hash::mix_bits;
@@ -39,11 +39,14 @@ pub struct Predecessor {
 impl Predecessor {
     /// The head version of `record`, if `site` has written it and it has chunks.
     pub(crate) fn from_head(inode: Inode, record: &FileRecord, site: SiteId) -> Option<Self> {
-        let head = record
-            .get_head_version()
-            .filter(|head| record.kind == FileKind::Regular && head.timestamp.origin == site)?;
-        let manifest = Manifest::decode(head.content.data.clone()).ok().filter(Manifest::has_chunks)?;
-        Some(Self { inode, timestamp: head.timestamp, manifest: manifest.to_bytes() })
+        Self::from_version(inode, record.get_head_version().filter(|_| record.kind == FileKind::Regular)?, site)
+    }
+
+    /// Like [`Self::from_head`], for any `version` of a regular file.
+    pub(crate) fn from_version(inode: Inode, version: &Version, site: SiteId) -> Option<Self> {
+        let data = (version.timestamp.origin == site).then(|| version.content.data.clone())?;
+        let manifest = Manifest::decode(data).ok().filter(Manifest::has_chunks)?;
+        Some(Self { inode, timestamp: version.timestamp, manifest: manifest.to_bytes() })
     }
 }
 

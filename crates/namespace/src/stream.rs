@@ -22,12 +22,14 @@ const VERSION_MASK: u8 = 0x1F;
 /// The operation creates a regular file.
 const CREATION_FLAG: u8 = 0x20;
 const REWRITE_FLAG: u8 = 0x40;
+/// The operation names a predecessor or a discarded version.
 const PREDECESSOR_FLAG: u8 = 0x80;
 
 const PREDECESSOR_TAG: u8 = 0;
 const PATH_HASH_TAG: u8 = 1;
 const DISCARD_TAG: u8 = 2;
 const FILESET_TAG: u8 = 3;
+const DISCARDED_VERSION_TAG: u8 = 8;
 
 /// What the origin states about an operation.
 #[derive(Default)]
@@ -40,6 +42,8 @@ pub(crate) struct Annotations {
     pub path_hash: Option<PathHash>,
     /// For an operation that unlinks or empties a file with chunks.
     pub discard: Option<DiscardContext>,
+    /// For an operation that deletes, truncates or shortens a version of its origin.
+    pub discarded_version: Option<Predecessor>,
 }
 
 /// One for each of the `touched_parents` of an operation.
@@ -67,17 +71,18 @@ pub(crate) fn publish_operation(
 }
 
 pub(crate) fn encode_operation(operation: &Operation, annotations: &Annotations, is_rewrite: bool) -> Bytes {
-    let Annotations { listing_changes, context, predecessor, path_hash, discard } = annotations;
+    let Annotations { listing_changes, context, predecessor, path_hash, discard, discarded_version } = annotations;
     let is_write = matches!(operation.change, Change::File(FileChange::Write { .. }));
     let is_creation = matches!(operation.change, Change::File(FileChange::Create { kind: FileKind::Regular, .. }));
     let flags = u8::from(is_creation) * CREATION_FLAG
         + u8::from(is_rewrite && is_write) * REWRITE_FLAG
-        + u8::from(predecessor.is_some()) * PREDECESSOR_FLAG;
+        + u8::from(predecessor.is_some() || discarded_version.is_some()) * PREDECESSOR_FLAG;
     let mut extensions = Extensions::default();
     predecessor.iter().for_each(|predecessor| extensions.set(PREDECESSOR_TAG, predecessor));
     operation.get_new_fileset().iter().for_each(|fileset| extensions.set(FILESET_TAG, fileset));
     path_hash.iter().for_each(|path_hash| extensions.set(PATH_HASH_TAG, path_hash));
     discard.iter().for_each(|discard| extensions.set(DISCARD_TAG, discard));
+    discarded_version.iter().for_each(|version| extensions.set(DISCARDED_VERSION_TAG, version));
     encode(&(STREAM_VERSION | flags, operation, listing_changes, context, extensions))
 }
 
@@ -124,10 +129,18 @@ pub(crate) fn names_predecessors(payload: &[u8]) -> bool {
     payload.first().is_some_and(|version| version & VERSION_MASK >= STREAM_VERSION)
 }
 
-/// Decodes nothing if the operation has no predecessor.
 pub(crate) fn peek_predecessor(payload: &[u8]) -> Option<Predecessor> {
+    peek_named_versions(payload)?.predecessor
+}
+
+pub(crate) fn peek_discarded_version(payload: &[u8]) -> Option<Predecessor> {
+    peek_named_versions(payload)?.discarded_version
+}
+
+/// Decodes nothing if the operation names no version.
+fn peek_named_versions(payload: &[u8]) -> Option<Annotations> {
     payload.first().filter(|&version| version & PREDECESSOR_FLAG != 0)?;
-    decode_current_version(&payload[1..]).ok()?.1.predecessor
+    Some(decode_current_version(&payload[1..]).ok()?.1)
 }
 
 pub(crate) fn peek_discard_context(payload: &[u8]) -> Option<DiscardContext> {
@@ -148,10 +161,8 @@ fn decode_current_version(body: &[u8]) -> Result<(Operation, Annotations), Decod
     if let Some(Predecessor { inode, .. }) = predecessor {
         probe!("namespace.predecessor_received" with (operation.inode, inode));
     }
-    Ok((
-        operation,
-        Annotations { listing_changes, context, predecessor, path_hash, discard: extensions.get(DISCARD_TAG) },
-    ))
+    let (discard, discarded_version) = (extensions.get(DISCARD_TAG), extensions.get(DISCARDED_VERSION_TAG));
+    Ok((operation, Annotations { listing_changes, context, predecessor, path_hash, discard, discarded_version }))
 }
 
 /// The operation of a `payload` of any version.

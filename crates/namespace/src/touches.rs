@@ -2,30 +2,23 @@
 //!
 //! They tell a retirement which files to inspect, and keep those versions' chunks from being collected. Unlike history rows, they
 //! also have a version that starts and ends within one merge. Merges and calls only insert them, and the shard's leader only
-//! deletes them, so they need no lock.
+//! [removes](crate::touch_release) them, so they need no lock.
 
 use std::collections::BTreeMap;
-use std::rc::Rc;
-use std::time::Duration;
 
 use bytes::Bytes;
 use pandofs_chunks::Manifest;
 use pandofs_crdt::{Change, FileChange, FileKind, FileRecord, Inode, Location, Operation, Plan, Timestamp, Version};
 use pandofs_protocol::{ShardMap, Touch, TouchKind, TouchedVersion};
 use pandofs_runtime::codec::encode;
-use pandofs_runtime::probe;
-use pandofs_storage::{ScanLimit, Table};
 use pandofs_store::{JobStep, SiteSnapshot, SnapshotError, Store, Transaction, Write, WriteBatch};
 use pandofs_transport::{Layout, ShardId, SiteId};
 
-use crate::application::NodeState;
 use crate::rows::{RowKey, decode_displaced_row, decode_stored, ranges};
 
 const ROW_BYTES: usize = 32 << 10;
 /// An estimate for a touch without its name and manifest.
 const FIXED_BYTES: usize = 64;
-const RELEASE_INTERVAL: Duration = Duration::from_secs(1);
-const RELEASE_LIMIT: ScanLimit = ScanLimit { row_count: 512, byte_count: 1 << 20 };
 
 /// The touches of one merge on one shard, by the origin of their operations.
 #[derive(Default)]
@@ -118,34 +111,6 @@ pub(crate) fn record_purges(store: &Store, touches: &[Touch], writes: &mut Write
     for row in split_into_rows(touches) {
         writes.push(create_row(store.site, store.router.clock.generate_timestamp(), row));
     }
-}
-
-/// Runs while this node leads `shard`.
-pub(crate) async fn release_touches(state: Rc<NodeState>, store: Rc<Store>, shard: ShardId) {
-    let table = state.get_table(shard);
-    loop {
-        store.router.runtime.sleep(RELEASE_INTERVAL).await;
-        while let writes = list_releases(&store, shard, &table)
-            && !writes.is_empty()
-            && let Ok(transaction) = store.transactions.begin_shard_transaction(shard).await
-            && transaction.commit(writes).await.is_ok()
-        {
-            probe!("namespace.touches_released");
-        }
-    }
-}
-
-fn list_releases(store: &Store, shard: ShardId, table: &Table) -> WriteBatch {
-    let (releasable, mut writes) = (store.attachments.get_releasable(shard), WriteBatch::default());
-    for (origin, through) in releasable.iterate() {
-        // No recovery point has the versions in the `Displaced` rows of an earlier format, so they wait for all origins.
-        let displaced = ranges::get_displaced_range(Some((origin, through.min(releasable.get(store.site)))));
-        let ranges = [displaced, ranges::get_touched_range(Some((origin, through)))];
-        for (key, _) in ranges.iter().flat_map(|range| table.scan(range, RELEASE_LIMIT)) {
-            writes.push(Write::Delete { key });
-        }
-    }
-    writes
 }
 
 /// A version with chunks that the `Touched` rows of one origin have.

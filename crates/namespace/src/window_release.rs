@@ -8,6 +8,7 @@ use pandofs_chunks::ChunkClient;
 use pandofs_store::{SiteSnapshot, SnapshotError};
 use pandofs_transport::{Service, ShardId, ShardRouter, SiteId};
 
+use crate::open_writers::release_rewrites;
 use crate::touches::load_retained_versions;
 
 const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(1);
@@ -55,5 +56,6 @@ pub async fn release_recovery_window(
         }
         runtime.sleep(POLL_INTERVAL).await;
     }
+    release_rewrites(router, site, origin, request.1).await.map_err(|_| ReleaseError::TimedOut(timeout))?;
     Ok(released_bytes)
 }

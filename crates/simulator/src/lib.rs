@@ -35,7 +35,7 @@ use futures_util::future::{OptionFuture, join3, join5};
 use pandofs_runtime::probe::ARE_PROBES_ENABLED;
 use pandofs_runtime_sim::Simulation;
 use pandofs_server::SimulatedCluster;
-pub use recovery::{RECOVERY_PROBES, run_recovery_seed};
+pub use recovery::{RACE_PROBES, RECOVERY_PROBES, run_race_seed, run_recovery_seed};
 pub use summary::Summary;
 
 use crate::convergence::{wait_for_collection, wait_for_convergence};

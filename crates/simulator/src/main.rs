@@ -13,7 +13,9 @@ use std::{panic, thread};
 
 use clap::Parser;
 use pandofs_runtime::probe::ARE_PROBES_ENABLED;
-use pandofs_simulator::{PROBES, RECOVERY_PROBES, Summary, open_files, run_recovery_seed, run_seed};
+use pandofs_simulator::{
+    PROBES, RACE_PROBES, RECOVERY_PROBES, Summary, open_files, run_race_seed, run_recovery_seed, run_seed,
+};
 use tracing_subscriber::EnvFilter;
 
 #[global_allocator]
@@ -41,6 +43,9 @@ struct Arguments {
     /// Check the lag, `sync` and retirement beside jobs that write faster than the links ship
     #[arg(long)]
     recovery: bool,
+    /// Like --recovery, beside racing calls and snapshots at all sites; check the data of each complete point and snapshot
+    #[arg(long)]
+    races: bool,
     /// Run the seeds in this process, and print one line of JSON for each
     #[arg(long, hide = true)]
     worker: bool,
@@ -85,6 +90,8 @@ fn run_worker(arguments: Arguments) {
         open_files::run_seed
     } else if arguments.recovery {
         run_recovery_seed
+    } else if arguments.races {
+        run_race_seed
     } else {
         run_seed
     };
@@ -106,6 +113,7 @@ fn run_batch(arguments: &Arguments, mut seeds: Range<u64>, report: impl Fn(Summa
         let mut command = Command::new(std::env::current_exe()?);
         command.args(arguments.open_files.then_some("--open-files"));
         command.args(arguments.recovery.then_some("--recovery"));
+        command.args(arguments.races.then_some("--races"));
         let mut worker = command.args(["--worker", &format!("{seeds:?}")]).stdout(Stdio::piped()).spawn()?;
         for line in BufReader::new(worker.stdout.take().expect("stdout is piped")).lines() {
             report(serde_json::from_str(&line?)?);
@@ -158,6 +166,8 @@ fn main() -> io::Result<ExitCode> {
         open_files::PROBES
     } else if arguments.recovery {
         RECOVERY_PROBES
+    } else if arguments.races {
+        RACE_PROBES
     } else {
         PROBES
     };

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Outcome, PROBES, RECOVERY_PROBES, open_files};
+use crate::{Outcome, PROBES, RACE_PROBES, RECOVERY_PROBES, open_files};
 
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub struct Summary {
@@ -51,7 +51,12 @@ impl Summary {
             self.passed_seed_count >= *seed_count && !self.probe_seed_counts.contains_key(*name)
         });
         let unlisted = self.probe_seed_counts.keys().filter(|name| {
-            PROBES.iter().chain(RECOVERY_PROBES).chain(open_files::PROBES).all(|(listed, _)| listed != name)
+            PROBES
+                .iter()
+                .chain(RECOVERY_PROBES)
+                .chain(RACE_PROBES)
+                .chain(open_files::PROBES)
+                .all(|(listed, _)| listed != name)
         });
         let missed = missed.map(|(name, _)| format!("no seed has reached the probe {name}"));
         missed.chain(unlisted.map(|name| format!("the probe {name} is not listed in `PROBES`"))).collect()

@@ -31,6 +31,13 @@ fn protected_versions_survive_their_site_in_recovery_runs() {
 }
 
 #[test]
+fn complete_points_and_snapshots_have_their_chunks_in_race_runs() {
+    let output = run_simulator(&["--races", "0..10"]);
+    let text = String::from_utf8_lossy(&output.stdout);
+    assert!(output.status.success() && text.contains("\n10 seeds passed, 0 failed"), "{text}");
+}
+
+#[test]
 fn seed_replays_exactly_whatever_ran_before_it() {
     let outcomes = [0, 1, 2, 3].map(run_seed);
     let replayed = std::thread::spawn(|| [3, 2, 1, 0].map(run_seed)).join().unwrap();

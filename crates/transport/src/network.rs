@@ -80,6 +80,8 @@ pub enum Service {
     RowHistory,
     /// A shard's part of the collection or the audit of file data.
     ContentScan,
+    /// The files that are open for writing, whose predecessors other sites keep. From protocol 5 on.
+    OpenWriters,
 }
 
 impl Service {
@@ -111,6 +113,7 @@ impl Service {
             | Self::NodeStatus
             | Self::Membership
             | Self::History
+            | Self::OpenWriters
             | Self::RowHistory => !matches!(role, Role::Client { .. }),
             Self::Raft | Self::RaftTransfer | Self::Transaction | Self::Merge | Self::Stream | Self::ChunkPeer => {
                 matches!(role, Role::Node(_))

@@ -886,9 +886,16 @@ fn sync_does_not_wait_for_the_version_of_a_third_site_that_its_origin_has_rename
     });
 }
 
+/// A point needs all temporary files of one rewrite window, so the lag beside them is proportional to that window.
+fn run_test_with_short_window(seed: u64, test: impl AsyncFnOnce(Fixture)) {
+    let mut options = pandofs_server::NodeOptions::default();
+    options.store.rewrite_window = Duration::from_secs(3);
+    run_test_with_sites(seed, &["austin", "munich"], options, test);
+}
+
 #[test]
 fn temporary_files_that_outrun_the_link_delay_no_live_file_and_leave_the_lag_bounded() {
-    run_test(21, async |fixture| {
+    run_test_with_short_window(21, async |fixture| {
         let (simulation, austin) = (&fixture.cluster.simulation, fixture.create_client(AUSTIN));
         simulation.set_wan_bandwidth(Some(LINK_MBIT));
         let content = fixture.generate_bytes(2 * MIB);
@@ -967,7 +974,7 @@ fn a_later_sync_keeps_its_version_whatever_shard_or_directory_has_the_rewrite() 
 
 #[test]
 fn overlapping_syncs_end_beside_temporary_files_and_renames_that_outrun_the_link() {
-    run_test(24, async |fixture| {
+    run_test_with_short_window(24, async |fixture| {
         let (simulation, austin) = (&fixture.cluster.simulation, fixture.create_client(AUSTIN));
         simulation.set_wan_bandwidth(Some(LINK_MBIT));
         let write_files = pin!(async {
@@ -990,7 +997,7 @@ fn overlapping_syncs_end_beside_temporary_files_and_renames_that_outrun_the_link
 
 #[test]
 fn periodic_syncs_beside_temporary_files_leave_the_lag_bounded() {
-    run_test(31, async |fixture| {
+    run_test_with_short_window(31, async |fixture| {
         let (simulation, austin) = (&fixture.cluster.simulation, fixture.create_client(AUSTIN));
         simulation.set_wan_bandwidth(Some(LINK_MBIT));
         let write_files = pin!(async {
@@ -1034,8 +1041,8 @@ fn sync_within_a_rewrite_in_a_recreated_directory_keeps_the_deleted_version_in_t
 }
 
 #[test]
-fn sync_skips_the_files_of_temporary_directories_although_they_have_one_name() {
-    run_test(30, async |fixture| {
+fn sync_skips_the_files_of_temporary_directories_that_were_deleted_before_the_rewrite_window() {
+    run_test_with_short_window(30, async |fixture| {
         let (simulation, austin) = (&fixture.cluster.simulation, fixture.create_client(AUSTIN));
         simulation.set_wan_bandwidth(Some(LINK_MBIT));
         let write_files = pin!(async {
@@ -1075,4 +1082,75 @@ fn sync_protects_a_version_that_the_target_deletes_for_its_successor() {
         fixture.destroy_austin().await;
         assert!(fixture.has_any_content(&[&original, &content]).await);
     });
+}
+
+/// Runs `rewrite` beside the synced version of `out/f`, which must then survive the loss of austin. Its result stays open until then.
+fn check_old_version_survives<T>(rewrite: impl AsyncFn(&Fixture, &Client, Inode) -> T) {
+    run_test(38, async |fixture| {
+        let (austin, content) = (fixture.create_client(AUSTIN), fixture.generate_bytes(MIB));
+        let directory = austin.create_directories(b"out", 0o755).await.unwrap();
+        austin.write_file(b"out/f", &content).await.unwrap();
+        fixture.sync_austin().await;
+        let _handle = rewrite(&fixture, &austin, directory).await;
+        fixture.destroy_austin().await;
+        assert!(fixture.has_any_content(&[&content]).await);
+    });
+}
+
+#[test]
+fn a_discarded_version_stays_while_the_handle_of_its_rewrite_or_successor_is_open() {
+    for (path, restarts_munich) in [("out/f", false), ("successor", false), ("successor", true)] {
+        check_old_version_survives(async |fixture, austin, directory| {
+            let cluster = &fixture.cluster;
+            if path != "out/f" {
+                austin.remove_file(directory, b"f").await.unwrap();
+            }
+            austin.write_file(path.as_bytes(), b"").await.unwrap();
+            let file = open_path(austin, path, OpenOptions::WRITE).await;
+            file.append(&fixture.generate_bytes(100_000)).await.unwrap();
+            file.sync().await.unwrap();
+            cluster.simulation.sleep(TIMEOUT).await;
+            if restarts_munich {
+                cluster.layout.list_nodes(MUNICH).for_each(|node| cluster.restart_node(node));
+                cluster.simulation.sleep(TIMEOUT).await;
+            }
+            file
+        });
+    }
+}
+
+#[test]
+fn a_discarded_version_stays_while_its_rewrite_is_aborted_and_restarted() {
+    for is_unlinked in [false, true] {
+        check_old_version_survives(async |fixture, austin, directory| {
+            for index in 0..12 {
+                if is_unlinked {
+                    austin.remove_file(directory, b"f").await.unwrap();
+                }
+                austin.write_file(b"out/f", &fixture.generate_bytes(100_000 + index % 2 * 50_000)).await.unwrap();
+                fixture.cluster.simulation.sleep(Duration::from_secs(10)).await;
+            }
+        });
+    }
+}
+
+#[test]
+fn the_version_of_an_unfinished_rewrite_is_freed_after_the_close_or_a_release() {
+    for is_released in [false, true] {
+        run_test(39, async |fixture| {
+            let (cluster, austin) = (&fixture.cluster, fixture.create_client(AUSTIN));
+            austin.write_file(b"f", &fixture.generate_bytes(FILE_BYTES)).await.unwrap();
+            fixture.sync_austin().await;
+            austin.write_file(b"f", b"").await.unwrap();
+            let file = open_path(&austin, "f", OpenOptions::WRITE).await;
+            file.append(b"fragment").await.unwrap();
+            file.sync().await.unwrap();
+            assert_eq!(fixture.measure_collected_mib(MUNICH).await, [8; 3]);
+            match is_released {
+                true => drop(release_recovery_window(&cluster.administrator, MUNICH, AUSTIN, TIMEOUT).await.unwrap()),
+                false => file.close().await.unwrap(),
+            }
+            assert_eq!(fixture.measure_collected_mib(MUNICH).await, [0; 3], "is_released={is_released}");
+        });
+    }
 }

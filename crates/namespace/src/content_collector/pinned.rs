@@ -37,7 +37,10 @@ impl Pins {
                     RetentionOwner::Snapshot(id) => {
                         snapshot_pins.extend(retained.pins.into_iter().map(|pin| (pin, scheduled_ids.contains(&id))))
                     }
-                    RetentionOwner::Recovery(_) | RetentionOwner::Retirement(_) if has_full_disk => {}
+                    RetentionOwner::Recovery(_) if has_full_disk => {}
+                    RetentionOwner::Retirement(_) if has_full_disk => {
+                        pins.extend(retained.find_closed_pin().map(|pin| pin..=pin))
+                    }
                     _ => pins.extend(retained.pins.into_iter().map(|pin| pin..=pin)),
                 }
             }

@@ -5,6 +5,7 @@
 
 use pandofs_protocol::{BufferId, Epoch, FileReference, HolderId, Inode, LockHolder, VersionId};
 use pandofs_runtime::codec::encode;
+use pandofs_storage::{KeyRange, ScanLimit, Table};
 use pandofs_store::{SITE_LOCAL_TAG, Write};
 use serde::{Deserialize, Serialize};
 
@@ -30,6 +31,12 @@ pub struct DelegationRow {
 impl DelegationRow {
     pub(crate) fn load<S: RowSource>(inode: Inode, source: &mut S) -> Result<Option<Self>, S::Error> {
         Ok(source.get_row(get_file_lock(inode), &encode_key(inode))?.map(|value| decode_stored(&value)))
+    }
+
+    /// Those of all files in `table`.
+    pub(crate) fn list_rows(table: &Table) -> Vec<(Inode, Self)> {
+        let rows = table.scan(&KeyRange::with_prefix(KEY_PREFIX), ScanLimit::UNLIMITED);
+        rows.iter().filter_map(|(key, value)| Some((decode_key(key)?, decode_stored(value)))).collect()
     }
 
     /// Whether the stored locks can lack some with which those of `locker` conflict.

@@ -60,7 +60,7 @@ impl Mutation<'_, '_> {
             self.add_header_delta(change.inode, HeaderDelta::from_state(change.after), &mut deltas)?;
         }
         for operation in &plan.operations {
-            let mut annotations = self.track_rewrite(operation, plan, &mut deltas)?;
+            let mut annotations = self.track_rewrite(operation, plan, is_rewrite, &mut deltas)?;
             for parent in operation.list_touched_parents() {
                 annotations.listing_changes.push(self.add_touch(
                     parent,

@@ -1,6 +1,10 @@
 //! Records the versions that a call discards, and finds the predecessors of its operations. See [`crate::rewrites`].
 
-use pandofs_crdt::{Change, EntryChange, FileChange, FileUpdate, Inode, Location, Operation, Plan};
+use bytes::Bytes;
+use pandofs_chunks::Manifest;
+use pandofs_crdt::{
+    Change, EntryChange, FileChange, FileUpdate, Inode, Location, Operation, PinTarget, Plan, Release, Timestamp,
+};
 use pandofs_data_sync::DiscardContext;
 use pandofs_protocol::NameHash;
 use pandofs_runtime::codec::{encode, encode_inline};
@@ -15,11 +19,13 @@ use crate::rows::{RowKey, decode_stored};
 use crate::stream::Annotations;
 
 impl Mutation<'_, '_> {
-    /// Returns the predecessor, the discard context or the path hash to publish with `operation`, which belongs to `plan`.
+    /// Returns the predecessor, the discard or the path hash to publish with `operation`, which belongs to `plan`. If it `is_rewrite`,
+    /// its file was truncated to zero since its last version.
     pub(super) fn track_rewrite(
         &mut self,
         operation: &Operation,
         plan: &Plan,
+        is_rewrite: bool,
         deltas: &mut HeaderDeltas,
     ) -> Result<Annotations, Interrupt> {
         let (inode, mut annotations) = (operation.inode, Annotations::default());
@@ -30,13 +36,23 @@ impl Mutation<'_, '_> {
                     annotations.predecessor = self.find_unlinked_version(location, deltas)?;
                 }
             }
-            (Change::File(FileChange::Unlink { .. }), Some(update)) => {
+            (Change::File(FileChange::Unlink { release, .. }), Some(update)) => {
                 if let Some(location) = find_location(plan, Some(inode), None) {
                     annotations.discard = self.record_unlink(location, update, deltas)?;
+                    if annotations.discard.is_some() && *release != Release::None {
+                        let record = update.before.as_ref().unwrap_or(&update.after);
+                        annotations.discarded_version = Predecessor::from_head(inode, record, self.service.store.site);
+                    }
                 }
             }
-            (Change::File(FileChange::Write { .. }), Some(update)) => {
-                annotations.discard = self.record_truncation(update)
+            (Change::File(FileChange::Write { observed, content, .. }), Some(update)) => {
+                self.record_truncation(update);
+                if let Some(version) = self.find_replaced_version(plan, update, observed) {
+                    let byte_count = count_chunk_bytes(&content.data);
+                    annotations.discard = (byte_count == 0).then(|| self.create_discard_context(inode));
+                    let is_discarded = is_rewrite || byte_count < count_chunk_bytes(&version.manifest);
+                    annotations.discarded_version = (is_discarded && !update.after.is_deleted()).then_some(version);
+                }
             }
             (Change::DirectoryAttributes(_), _) if Some(inode) == *self.new_inode => {
                 if let Some(location) = find_location(plan, None, Some(inode)) {
@@ -99,13 +115,22 @@ impl Mutation<'_, '_> {
             self.transaction.lock(shard, get_path_lock(path_hash, name_hash), LockMode::Exclusive)?;
             self.transaction.write(shard, Write::Put { key: &key, value: &value });
         }
-        Ok(Some(self.create_discard_context(location.parent, &location.name)))
+        Ok(Some(self.create_discard_context(update.inode)))
     }
 
-    fn create_discard_context(&self, parent: Inode, name: &[u8]) -> DiscardContext {
-        let holder = self.user.holder;
-        let sources = [encode_inline(&(holder, parent, name.len() as u64)), encode_inline(&(holder, name))];
-        DiscardContext { uid: self.user.get_uid(), name_classes: sources.map(|source| NameHash::compute(&source).0) }
+    fn create_discard_context(&self, inode: Inode) -> DiscardContext {
+        DiscardContext { uid: self.user.get_uid(), name_classes: [inode.0; 2] }
+    }
+
+    /// The newest version of this site with chunks that a write has `observed`. `plan` can have pinned it as a conflict copy.
+    fn find_replaced_version(&self, plan: &Plan, update: &FileUpdate, observed: &[Timestamp]) -> Option<Predecessor> {
+        let pinned = plan.operations.iter().filter_map(|operation| match &operation.change {
+            Change::File(FileChange::Pin { target: PinTarget::Copy(source), .. }) => Some(&source.version),
+            _ => None,
+        });
+        let versions = update.before.iter().flat_map(|record| &record.versions).chain(pinned);
+        let mut replaced = versions.filter(|version| observed.contains(&version.timestamp)).rev();
+        replaced.find_map(|version| Predecessor::from_version(update.inode, version, self.service.store.site))
     }
 
     /// The head version of a file that loses a name, or else the version that a recent truncation has discarded.
@@ -124,13 +149,12 @@ impl Mutation<'_, '_> {
     }
 
     /// Has an effect if the write leaves a file without the chunks that it had.
-    fn record_truncation(&mut self, FileUpdate { inode, before, after }: &FileUpdate) -> Option<DiscardContext> {
+    fn record_truncation(&mut self, FileUpdate { inode, before, after }: &FileUpdate) {
         let find_head = |record| Predecessor::from_head(*inode, record, self.service.store.site);
-        let version = before.as_ref().filter(|_| find_head(after).is_none()).and_then(find_head)?;
+        let Some(version) = before.as_ref().filter(|_| find_head(after).is_none()).and_then(find_head) else { return };
         let value = encode(&DiscardedVersion { discarded_at: self.transaction.get_timestamp(), version });
         let home = self.state.shards.get_home_shard(*inode);
         self.transaction.write(home, Write::Put { key: RowKey::Truncated(*inode).encode(), value });
-        Some(self.create_discard_context(Inode::ROOT, b""))
     }
 
     /// The shard of `location`, and the path hash of its parent. A parent from formats 1 to 3 gets its hash now.
@@ -163,6 +187,11 @@ fn find_location(plan: &Plan, before: Option<Inode>, after: Option<Inode>) -> Op
         [&change.before, &change.after].map(|entry| entry.as_ref().map(|entry| entry.claim.inode)) == [before, after]
     };
     plan.entries.iter().find(is_match).map(|change| &change.location)
+}
+
+/// 0 if `manifest` has no chunks.
+fn count_chunk_bytes(manifest: &Bytes) -> u64 {
+    Manifest::decode(manifest.clone()).ok().filter(Manifest::has_chunks).map_or(0, |each| each.get_allocated_bytes())
 }
 
 fn decode_version(value: &[u8]) -> Predecessor {

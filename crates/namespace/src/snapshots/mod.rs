@@ -138,7 +138,12 @@ impl NamespaceService {
     async fn list_snapshot_statuses(&self, user: &User) -> SnapshotResult<Vec<SnapshotStatus>> {
         let (snapshots, incomplete) = (self.list_snapshots(user).await?, self.store.shards.list_incomplete_snapshots());
         let describe_snapshot = |snapshot: Snapshot| SnapshotStatus {
-            is_complete: !incomplete.contains(&snapshot.timestamp),
+            is_complete: match snapshot.definition.kind {
+                SnapshotKind::Retirement => {
+                    self.state.complete_retirement_snapshots.borrow().contains(&snapshot.timestamp)
+                }
+                _ => !incomplete.contains(&snapshot.timestamp),
+            },
             space: self
                 .state
                 .snapshot_space

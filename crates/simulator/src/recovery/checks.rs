@@ -84,7 +84,7 @@ impl Run {
         }
     }
 
-    fn create_chunk_client(&self, site: SiteId) -> Rc<ChunkClient> {
+    pub(super) fn create_chunk_client(&self, site: SiteId) -> Rc<ChunkClient> {
         let router = &self.cluster.administrator;
         let (runtime, network) = (router.runtime.clone(), router.network.clone());
         ChunkClient::new(runtime, network, router.layout.clone(), site, Default::default())

@@ -1,17 +1,22 @@
 //! Runs in which jobs replace files faster than the links ship them, until their site is lost. They check promise P2.
 //!
 //! The checks know the *lineage* of each version: the logical file of the job that wrote it. The product does not.
+//!
+//! In a *race run*, all sites also change shared files and take snapshots, a site can be added, and the ledgers hold few versions.
 
 mod checks;
 mod jobs;
+mod races;
+mod states;
 
 use std::cell::{Cell, RefCell};
+use std::collections::BTreeSet;
 use std::future::pending;
 use std::pin::pin;
 use std::rc::Rc;
 use std::time::Duration;
 
-use futures_util::future::{join_all, join3, select};
+use futures_util::future::{join, join_all, join3, select};
 use pandofs_admin::recover_lost_files;
 use pandofs_client::{Client, Credentials};
 use pandofs_progress::retire_sites;
@@ -38,12 +43,22 @@ pub const RECOVERY_PROBES: &[(&str, u64)] = &[
     ("data_sync.settling_delayed", 50),
     ("data_sync.target_replaced", 1000),
     ("namespace.retained_version_evicted", 1000),
+    ("namespace.touch_kept_for_rewrite", 50),
     ("simulator.recovery.earlier_version_restored", 50),
     ("simulator.recovery.held_version_checked", 50),
     ("simulator.recovery.lag_drained", 50),
     ("simulator.recovery.leader_killed", 50),
     ("simulator.recovery.sync_inexact", 50),
     ("store.point_version_unobtainable", 1000),
+];
+
+/// Like [`crate::PROBES`].
+pub const RACE_PROBES: &[(&str, u64)] = &[
+    ("simulator.races.conflict_copy_used", 10),
+    ("simulator.races.point_checked", 10),
+    ("simulator.races.retirement_snapshot_checked", 50),
+    ("simulator.races.site_imported", 50),
+    ("simulator.races.snapshot_checked", 10),
 ];
 
 struct Run {
@@ -63,10 +78,19 @@ struct Run {
 
 /// Like [`crate::run_seed`], for a run of this module.
 pub fn run_recovery_seed(seed: u64) -> Outcome {
+    run_simulation(seed, false)
+}
+
+/// Like [`crate::run_seed`], for a race run.
+pub fn run_race_seed(seed: u64) -> Outcome {
+    run_simulation(seed, true)
+}
+
+fn run_simulation(seed: u64, has_races: bool) -> Outcome {
     Simulation::run(seed, async |simulation| {
         simulation.set_time_limit(TIME_LIMIT);
         let recorder = Recorder::install(std::iter::empty());
-        let run = Run::start(simulation).await;
+        let run = Run::start(simulation, has_races).await;
         let (job_count, sync_count, waits_for_idle) = match run.has_small_disks {
             true => (1, 0, false),
             false => {
@@ -88,9 +112,24 @@ pub fn run_recovery_seed(seed: u64) -> Outcome {
                 select(calls, pin!(run.sleep_until(run.end_time))).await;
             }
         };
-        select(Box::pin(load), Box::pin(run.sample_positions())).await;
+        if has_races {
+            let calls = async {
+                load.await;
+                simulation.heal_network();
+            };
+            let checks = join(run.sample_positions(), run.sample_states());
+            select(Box::pin(join(calls, run.run_races())), Box::pin(checks)).await;
+        } else {
+            select(Box::pin(load), Box::pin(run.sample_positions())).await;
+        }
         run.retire_origin().await;
         run.check_successors().await;
+        if has_races {
+            simulation.sleep(3 * REWRITE_WINDOW).await;
+            for site in run.list_survivors() {
+                run.check_complete_snapshots(site, &mut BTreeSet::new()).await.expect("the survivor is healthy");
+            }
+        }
         Outcome {
             seed,
             trace_digest: simulation.get_trace_digest(),
@@ -103,23 +142,31 @@ pub fn run_recovery_seed(seed: u64) -> Outcome {
 }
 
 impl Run {
-    async fn start(simulation: &Simulation) -> Self {
+    async fn start(simulation: &Simulation, has_races: bool) -> Self {
         let site_names = &SITE_NAMES[..simulation.choose(&[2, 2, 3])];
-        let layout = Layout::create_uniform(site_names, 3, simulation.choose(&[1, 2, 4]));
+        let mut layout = Layout::create_uniform(site_names, 3, simulation.choose(&[1, 2, 4]));
         let mut options = NodeOptions::default();
         options.consensus.segment_bytes = 32 << 10;
         options.store.rewrite_window = REWRITE_WINDOW;
         options.store.cut_bytes = simulation.choose(&[(256, 1024), options.store.cut_bytes]);
         options.namespace.split_threshold = simulation.choose(&[1, options.namespace.split_threshold]);
         options.namespace.content_collection_interval = Duration::from_millis(500);
+        let has_added_site = has_races && simulation.generate_bool(30);
+        layout.sites[site_names.len() - 1].is_added = has_added_site;
+        if has_races {
+            options.store.max_ledger_version_count = simulation.choose(&[1, 4, options.store.max_ledger_version_count]);
+        }
         let wan_delay = Duration::from_millis(simulation.choose(&[5, 40, 125]));
         simulation.set_wan_conditions(LinkConditions::with_delay(wan_delay, wan_delay / 4));
         let cluster = SimulatedCluster::start(simulation, layout, options).await;
-        cluster.wait_for_replication().await;
+        match has_added_site {
+            true => cluster.wait_for_voters().await,
+            false => cluster.wait_for_replication().await,
+        }
         simulation.set_wan_bandwidth(Some(simulation.choose(&[1, 2, 5])));
         let run = Self {
             cluster,
-            has_small_disks: simulation.generate_bool(10),
+            has_small_disks: !has_races && simulation.generate_bool(10),
             end_time: simulation.get_time() + REWRITE_WINDOW + simulation.generate_duration(7 * REWRITE_WINDOW),
             lineages: RefCell::default(),
             origin_fault_times: RefCell::default(),

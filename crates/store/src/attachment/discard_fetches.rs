@@ -69,7 +69,9 @@ impl Fetcher {
         let describe_version = |item: Item| {
             self.data.identify_operation(&item.payload).filter(|each| each.id == subject)?;
             if source != version {
-                return Some(self.data.identify_predecessor(&item.payload)?.version);
+                let predecessor = self.data.identify_predecessor(&item.payload).map(|each| each.version);
+                let named = predecessor.or_else(|| self.data.identify_discarded_version(&item.payload));
+                return named.filter(|each| each.timestamp == version.position);
             }
             let (descriptor, byte_count) = item.attachment.map(|each| (each.descriptor, each.byte_count))?;
             Some(NeededVersion { writer: self.origin, timestamp: position, descriptor, byte_count })

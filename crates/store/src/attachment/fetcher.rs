@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures_util::future::{Either, select, try_join_all};
-use pandofs_data_sync::VersionKey;
+use pandofs_data_sync::{RecoveryPoint, VersionKey};
 use pandofs_runtime::probe;
 use pandofs_transport::SiteId;
 use tokio::sync::{Mutex, Notify, Semaphore, SemaphorePermit};
@@ -34,6 +34,8 @@ const RECHECK_INTERVAL: Duration = Duration::from_secs(2);
 /// the origin may have freed it, which takes longer to find out than its transfer would.
 const SMALL_RECHECK_INTERVAL: Duration = Duration::from_millis(200);
 const OLD_VERSION_AGE: Duration = Duration::from_secs(5);
+/// While a point lacks temporary files, a younger version waits: it is probably the next one, whose transfer would be wasted.
+const TEMPORARY_FILE_AGE: Duration = Duration::from_secs(2);
 const RETRY_DELAY: Duration = Duration::from_millis(500);
 /// The fetches that are repeated per [`RETRY_DELAY`] while none of them succeeds.
 const RETRY_COUNT: usize = 128;
@@ -63,8 +65,10 @@ struct Plan {
     versions: Vec<NeededVersion>,
     /// Suffices as well, if `versions` replace the origin's last version with those of other sites.
     alternative: Option<Vec<NeededVersion>>,
-    /// Imported versions that are needed only if the origin still holds them.
+    /// As in [`super::SubjectNeeds`].
     optional_versions: Vec<NeededVersion>,
+    /// Imported versions that the rows no longer have. If no site holds one, the points so far cannot become complete.
+    removed_imports: Vec<NeededVersion>,
     points: PointNeeds,
     is_purge_expected: bool,
     /// Whether only open handles need `versions`, so that they are skipped if the origin has freed them.
@@ -74,7 +78,7 @@ struct Plan {
 impl Plan {
     fn list_fetched_versions(&self) -> impl Iterator<Item = &NeededVersion> + Clone {
         let point_version = self.points.version.iter().map(|(version, _)| version);
-        self.versions.iter().chain(&self.optional_versions).chain(point_version)
+        self.versions.iter().chain(&self.optional_versions).chain(&self.removed_imports).chain(point_version)
     }
 
     fn find_class_index(&self) -> usize {
@@ -199,8 +203,8 @@ impl Fetcher {
             plan = self.create_plan(class, key).await;
         }
         let Some(plan) = plan else { return self.fetch_newest(class, key, slot).await };
-        if let (EntryKey::Subject(subject), Some((version, is_own_point))) = (key, &plan.points.version) {
-            return Box::pin(self.fetch_point_version(class, subject, version, *is_own_point)).await;
+        if let (EntryKey::Subject(subject), Some((version, last_point))) = (key, &plan.points.version) {
+            return Box::pin(self.fetch_point_version(class, subject, version, *last_point)).await;
         }
         let now = self.leader.runtime.get_monotonic_time();
         if plan.is_purge_expected && now < *purge_deadline.get_or_insert(now + PURGE_TIMEOUT)
@@ -230,20 +234,34 @@ impl Fetcher {
     }
 
     /// Whether `version` is large and in no point yet, while versions of its class are replaced before they arrive. Its transfer
-    /// would only queue behind theirs, and would then keep the link for some seconds after its own replacement.
+    /// would only queue behind theirs, and would then keep the link for some seconds after its own replacement. The same holds
+    /// for a version below [`TEMPORARY_FILE_AGE`].
     fn should_wait_for_points(&self, version: &NeededVersion) -> bool {
         let (class_index, directive) =
             (SizeClass::find_index(version.byte_count), self.get_progress().directive.borrow());
-        class_index > 0
-            && version.writer == self.origin
-            && self.classes[class_index].queue.borrow().lacks_ended_version
-            && directive.list_incomplete_points().map(|point| point.position < version.timestamp).min() == Some(true)
-            && directive.list_relayed_points().all(|point| point.position < version.timestamp)
+        let queue = self.classes[class_index].queue.borrow();
+        let age = Duration::from_nanos(self.leader.runtime.get_wall_time().abs_diff(version.timestamp));
+        queue.lacks_temporary_files && age < TEMPORARY_FILE_AGE
+            || class_index > 0
+                && version.writer == self.origin
+                && queue.lacks_ended_version
+                && directive.list_incomplete_points().map(|point| point.position < version.timestamp).min()
+                    == Some(true)
+                && directive.list_relayed_points().all(|point| point.position < version.timestamp)
     }
 
     /// Returns whether the site holds what the rows need by `plan`.
     async fn execute_plan(&self, class: &SizeClass, key: EntryKey, plan: &Plan) -> bool {
-        if !Box::pin(self.fetch_obtainable_versions(&plan.optional_versions)).await {
+        match (Box::pin(self.fetch_surviving_versions(&plan.removed_imports)).await, key) {
+            (None, _) => return false,
+            (Some(false), EntryKey::Subject(subject)) => {
+                let timestamp = self.leader.clock.generate_timestamp();
+                class.queue.borrow_mut().record_unobtainable(subject, 0..=self.imported, timestamp, true);
+                return false;
+            }
+            _ => {}
+        }
+        if Box::pin(self.fetch_surviving_versions(&plan.optional_versions)).await.is_none() {
             return false;
         }
         for versions in [&plan.versions].into_iter().chain(&plan.alternative) {
@@ -252,6 +270,28 @@ impl Fetcher {
             }
         }
         plan.is_purge_due && Box::pin(self.fetch_obtainable_versions(&plan.versions)).await
+    }
+
+    /// Fetches those of `versions` that any site holds, and returns whether that is all of them. `None` if it must be repeated.
+    async fn fetch_surviving_versions(&self, versions: &[NeededVersion]) -> Option<bool> {
+        let mut has_all = true;
+        for version in versions {
+            if self.fetch_versions(slice::from_ref(version), false).await {
+                continue;
+            }
+            has_all = false;
+            for site in self.store.shards.list_peer_sites().filter(|&site| !self.is_retired(site)) {
+                self.data
+                    .is_attachment_missing(version.descriptor.clone(), site)
+                    .await
+                    .filter(|&is_missing| is_missing)?;
+            }
+        }
+        Some(has_all)
+    }
+
+    fn is_retired(&self, site: SiteId) -> bool {
+        self.leader.streams.directive.borrow().retirements.get_final_cut(site).is_some()
     }
 
     /// Fetches those of `versions` that the origin still holds, and returns whether it has.
@@ -272,21 +312,23 @@ impl Fetcher {
         class: &SizeClass,
         subject: u64,
         version: &NeededVersion,
-        is_own_point: bool,
+        last_point: Option<RecoveryPoint>,
     ) -> Attempt {
         let (key, versions) = (EntryKey::Subject(subject), slice::from_ref(version));
         let (had_relay_passed, fetch) = (self.has_relay_passed(version), self.fetch_and_record(class, key, versions));
         if self.fetch_unless_replaced(class, key, versions.iter(), fetch).await != Some(false) {
             return Attempt::Postponed;
         }
-        let availability = match is_own_point {
-            true => self.check_availability(version, false, had_relay_passed).await,
-            false => Availability::Skipped,
+        let availability = match last_point {
+            Some(_) => self.check_availability(version, false, had_relay_passed).await,
+            None => Availability::Skipped,
         };
         if availability != Availability::Obtainable {
             probe!("store.point_version_unobtainable");
             let is_freed = availability == Availability::Freed;
-            class.queue.borrow_mut().record_unobtainable(VersionKey { position: version.timestamp, subject }, is_freed);
+            let (positions, before) =
+                (version.timestamp..=version.timestamp, last_point.map_or(0, |each| each.timestamp) + 1);
+            class.queue.borrow_mut().record_unobtainable(subject, positions, before, is_freed);
         }
         Attempt::Failed
     }
@@ -394,23 +436,27 @@ impl Fetcher {
         let merged_items = queue.get_entry(key).items.iter().take_while(|item| item.timestamp <= through);
         let last_timestamp = merged_items.clone().last()?.timestamp;
         related_ids.extend(merged_items.clone().filter_map(|item| item.related_id));
-        let is_retired = |site| self.leader.streams.directive.borrow().retirements.get_final_cut(site).is_some();
-        let can_be_lost = |writer| is_retired(writer) || is_retired(self.origin);
+        let can_be_lost = |writer| self.is_retired(writer) || self.is_retired(self.origin);
         let needs = self.data.list_needs(&self.leader.table, id, &related_ids, &can_be_lost);
         let last_index = merged_items.count() - 1;
-        let optional_versions = self.list_removed_imports(id, queue.get_entry(key), &needs);
-        let points = self.find_point_needs(id, &mut queue, through, &needs);
-        queue.retain_related_ids(key, through, &needs.related_ids);
+        let removed_imports = self.list_removed_imports(id, queue.get_entry(key), &needs);
+        let points = self.find_point_needs((id, &related_ids), &mut queue, through, &needs);
+        queue.retain_related_ids(key, through, &[&needs.related_ids[..], &points.related_ids].concat());
 
         let is_last = |version: &NeededVersion| {
             (version.writer, version.timestamp) == (self.origin, last_timestamp)
                 || newest.timestamp == last_timestamp && version.descriptor == newest.descriptor
         };
-        let is_own = |version: &&NeededVersion| version.writer == self.origin || is_last(version);
+        let is_own = |version: &&NeededVersion| {
+            version.writer == self.origin || is_last(version) || points.moved_versions.contains(version)
+        };
+        let is_imported = first_timestamp <= self.imported;
+        let optional_versions =
+            Vec::from_iter(needs.optional_versions.iter().filter(|each| is_imported || is_own(each)).cloned());
         let mut own_versions = Vec::from_iter(needs.versions.iter().filter(is_own).cloned());
         let has_later_version =
             needs.writes.iter().any(|&(writer, timestamp)| writer == self.origin && timestamp > last_timestamp);
-        let (versions, alternative) = if first_timestamp <= self.imported {
+        let (versions, alternative) = if is_imported {
             (needs.versions, None)
         } else if has_later_version || own_versions.iter().any(is_last) || own_versions.len() == needs.versions.len() {
             let items = &queue.get_entry(key).items;
@@ -422,7 +468,7 @@ impl Fetcher {
             (own_versions, None)
         } else {
             // Another site has replaced the origin's last version, and a point needs one of the two.
-            queue.set_needed_until(key, last_index, u64::MAX);
+            queue.get_item_mut(key, last_index).needed_before = u64::MAX;
             let is_merged = newest.timestamp == last_timestamp;
             own_versions.push(newest);
             (needs.versions, is_merged.then_some(own_versions))
@@ -437,6 +483,7 @@ impl Fetcher {
             versions,
             alternative,
             optional_versions,
+            removed_imports,
             points,
             is_purge_expected,
             is_purge_due: needs.is_purge_due,

@@ -127,7 +127,11 @@ impl Attachments {
                 let has_needed_subject =
                     || data.identify_operation(&payload).is_some_and(|each| is_needed(timestamp, each.id));
                 let written = attachment.filter(|_| has_needed_subject()).map(|attachment| attachment.descriptor);
-                let found = written.into_iter().chain(predecessor.map(|each| each.version.descriptor));
+                let discarded = data.identify_discarded_version(&payload).filter(|version| {
+                    data.identify_operation(&payload).is_some_and(|each| is_needed(version.timestamp, each.id))
+                });
+                let named = predecessor.map(|each| each.version).into_iter().chain(discarded);
+                let found = written.into_iter().chain(named.map(|version| version.descriptor));
                 descriptors.extend(found.map(|descriptor| Bytes::copy_from_slice(&descriptor)));
             };
             if !needed.is_empty() {

@@ -18,7 +18,7 @@ use std::rc::{Rc, Weak};
 use std::time::Duration;
 
 use bytes::Bytes;
-use pandofs_data_sync::{DiscardContext, Ending, VersionKey, VersionLedger};
+use pandofs_data_sync::{DiscardContext, Ending, VersionEnd, VersionKey, VersionLedger};
 use pandofs_runtime::LocalBoxFuture;
 use pandofs_storage::Table;
 use pandofs_transport::{ShardId, SiteId};
@@ -99,6 +99,8 @@ pub struct NamedPredecessor {
 #[derive(Default)]
 pub struct SubjectNeeds {
     pub versions: Vec<NeededVersion>,
+    /// Hidden versions that a retirement can have lost. They are needed only if another site holds them.
+    pub optional_versions: Vec<NeededVersion>,
     /// The writer and timestamp of every version, including those without an attachment.
     pub writes: Vec<(SiteId, u64)>,
     /// The related subjects that have a version or can still get one.
@@ -135,6 +137,11 @@ pub trait AttachmentData {
         None
     }
 
+    /// The version that an operation truncates or unlinks, if it names one. It runs for every operation.
+    fn identify_discarded_version(&self, _payload: &[u8]) -> Option<NeededVersion> {
+        None
+    }
+
     /// It runs only for an operation that has an ending.
     fn identify_discard_context(&self, _payload: &[u8]) -> Option<DiscardContext> {
         None
@@ -162,9 +169,14 @@ pub trait AttachmentData {
         SubjectNeeds::default()
     }
 
-    /// Whether the subject `id` was not deleted, and can have had the version with this writer and timestamp, as of `commit_timestamp`.
-    fn had_version(&self, _table: &Table, _id: u64, _version: (SiteId, u64), _commit_timestamp: u64) -> bool {
-        true
+    /// The versions that the history in `table` has for the subject `id` as of `commit_timestamp`. A deleted subject has none.
+    fn list_past_versions(&self, _table: &Table, _id: u64, _commit_timestamp: u64) -> Vec<NeededVersion> {
+        Vec::new()
+    }
+
+    /// The commit timestamp from which [`Self::list_past_versions`] is constant. `None` if `table` has no history of the subject `id`.
+    fn find_last_change(&self, _table: &Table, _id: u64) -> Option<u64> {
+        None
     }
 
     /// Whether `site` does not hold all data behind `descriptor` durably. `None` if it does not answer.
@@ -193,11 +205,16 @@ fn record_operation(
     }
     let byte_count = item.attachment.as_ref().map(|attachment| attachment.byte_count);
     let create_key = |subject| VersionKey { position: item.timestamp, subject };
-    if let Some((subject, ending)) = data.identify_ending(&item.payload, &|subject| ledger.has_subject(subject)) {
-        ledger.end_version(create_key(subject), ending, byte_count.unwrap_or(0));
-        if let Some(context) = data.identify_discard_context(&item.payload) {
-            ledger.add_discard_context(create_key(subject), context, rewrite_window);
-        }
+    let discarded = data.identify_discarded_version(&item.payload).filter(|version| is_tracked(version.byte_count));
+    let is_relevant = |subject| discarded.is_some() || ledger.has_subject(subject);
+    if let Some((subject, ending)) = data.identify_ending(&item.payload, &is_relevant) {
+        ledger.end_version(VersionEnd {
+            operation: create_key(subject),
+            ending,
+            byte_count: byte_count.unwrap_or(0),
+            discarded: discarded.map(|each| (VersionKey { position: each.timestamp, subject }, each.byte_count)),
+            context: data.identify_discard_context(&item.payload),
+        });
     }
     if let Some(uid) = is_tracked(0).then(|| data.identify_creator(&item.payload)).flatten() {
         ledger.add_creation(item.timestamp, uid, rewrite_window);
@@ -261,6 +278,31 @@ impl Attachments {
             aged_time.map_or(0, |time| store.replication.commit_times[shard.to_index()].borrow().find_committed(time));
         releasable.set(store.site, limits.fold(aged, u64::min));
         releasable
+    }
+
+    /// Whether the retirement of `origin` has started, as the leader of `shard` has heard. True unless this node is that leader.
+    pub fn is_retiring(&self, shard: ShardId, origin: SiteId) -> bool {
+        let leader = self.get_store().shards.get_leader(shard);
+        !leader.is_ok_and(|leader| leader.streams.directive.borrow().retirements.get(origin).is_none())
+    }
+
+    /// Whether the retirement of `origin` has ended. False unless this node leads `shard`.
+    pub fn is_recovered(&self, shard: ShardId, origin: SiteId) -> bool {
+        self.get_store().shards.get_leader(shard).is_ok_and(|leader| {
+            let directive = leader.streams.directive.borrow();
+            directive.retirements.is_recovered(origin, directive.complete.get(origin))
+        })
+    }
+
+    /// The operations of `origin` up to this position are older than the rewrite window. 0 unless this node leads `shard`.
+    pub fn get_aged_position(&self, shard: ShardId, origin: SiteId) -> u64 {
+        let Ok(leader) = self.get_store().shards.get_leader(shard) else { return 0 };
+        leader.streams.get_log(origin).attachments.directive.borrow().awaited_discards.start.saturating_sub(1)
+    }
+
+    /// The position of this site's last operation on `shard`, of which this node must have a replica.
+    pub fn get_last_operation(&self, shard: ShardId) -> u64 {
+        self.get_store().shards.get_replica(shard).borrow().marks.operation
     }
 
     /// One page of the subjects whose attachments from `origin` on `shard` the site may lack, and the `after` of the next

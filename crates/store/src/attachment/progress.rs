@@ -5,7 +5,7 @@ use std::collections::VecDeque;
 use std::rc::Rc;
 use std::time::Duration;
 
-use pandofs_data_sync::{FetchDirective, FetchReport};
+use pandofs_data_sync::{FetchDirective, FetchReport, MAX_URGENT_SUCCESSION_BYTES};
 use pandofs_transport::SiteId;
 use tokio::sync::Notify;
 
@@ -65,7 +65,11 @@ impl AttachmentProgress {
             queue.ledger.follow_directive(directive);
             queue.lacks_ended_version = queue.ledger.lacks_ended_version(directive);
             *expires_at += REUSE_TIME_PER_ENTRY * queue.ledger.get_entry_count() as u32;
-            queue.ledger.create_report(directive, is_out_of_space, |position| queue.is_incomplete_at(position))
+            let report =
+                queue.ledger.create_report(directive, is_out_of_space, |point| queue.find_missing_versions(point));
+            queue.lacks_temporary_files =
+                report.points.iter().any(|each| each.succession_bytes > MAX_URGENT_SUCCESSION_BYTES);
+            report
         });
         *report = FetchReport { skipped_at: self.skipped_at.get(), ..others.iter().fold(first, FetchReport::combine) };
         self.report_created.notify_one();

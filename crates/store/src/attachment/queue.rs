@@ -1,9 +1,10 @@
 //! The attachments of one size class that a fetcher has read from an inbox, and that the site does not hold yet.
 
 use std::collections::{BTreeSet, VecDeque};
+use std::ops::RangeInclusive;
 
 use bytes::Bytes;
-use pandofs_data_sync::{VersionKey, VersionLedger};
+use pandofs_data_sync::{MissingVersions, RecoveryPoint, VersionKey, VersionLedger};
 use pandofs_runtime::HashMap;
 
 use super::{Attachment, Subject};
@@ -27,10 +28,17 @@ pub(super) struct PendingItem {
     pub timestamp: u64,
     pub byte_count: u64,
     pub related_id: Option<u64>,
-    /// It keeps the points from `timestamp` up to this position incomplete.
-    needed_until: u64,
+    /// Whether its version can have the timestamp of an earlier operation, from whose subject it has moved.
+    pub can_be_moved: bool,
+    /// It keeps the points incomplete whose commit timestamps are below this, from the position `timestamp` on.
+    pub needed_before: u64,
+    /// The commit timestamp from which the rows have lacked its version, or [`u64::MAX`].
+    pub removed_at: u64,
+    /// No site can supply it for the points whose commit timestamps are below this.
+    pub unobtainable_before: u64,
     pub is_fetched: bool,
-    pub is_unobtainable: bool,
+    /// Whether the origin has answered that it does not hold the version.
+    pub is_freed: bool,
 }
 
 /// The pending versions of one subject. One task fetches for all of them.
@@ -65,6 +73,8 @@ pub(super) struct Queue {
     pub ledger: VersionLedger,
     /// The result of [`VersionLedger::lacks_ended_version`] at the last report.
     pub lacks_ended_version: bool,
+    /// Whether a point lacked several deleted versions with possible successors at the last report.
+    pub lacks_temporary_files: bool,
     /// The entries whose running plans can have missed a related subject.
     pub invalid_plans: BTreeSet<EntryKey>,
     entries: HashMap<EntryKey, Entry>,
@@ -83,31 +93,41 @@ impl Queue {
         self.first_timestamps.first().map_or(self.scanned, |(timestamp, _)| timestamp - 1)
     }
 
-    /// Whether a point at `position` can lack an attachment of this queue's class.
-    pub fn is_incomplete_at(&self, position: u64) -> bool {
-        let keys = self.first_timestamps.iter().take_while(|(timestamp, _)| *timestamp <= position);
-        let mut items = keys.flat_map(|(_, key)| &self.entries[key].items);
-        self.scanned < position || items.any(|item| (item.timestamp..item.needed_until).contains(&position))
+    /// Those of this queue's class. An item counts until its version is fetched, or the rows as of `point` were found to lack it.
+    pub fn find_missing_versions(&self, point: RecoveryPoint) -> MissingVersions {
+        let keys = self.first_timestamps.iter().take_while(|(timestamp, _)| *timestamp <= point.position);
+        let items = keys.flat_map(|(_, key)| &self.entries[key].items);
+        let mut missing = MissingVersions::default();
+        for item in items.filter(|item| item.timestamp <= point.position && point.timestamp < item.needed_before) {
+            let is_unobtainable = point.timestamp < item.unobtainable_before;
+            missing.has_unobtainable |= is_unobtainable;
+            missing.has_freed |= is_unobtainable && item.is_freed;
+            missing.has_pending |= !(is_unobtainable && item.is_freed);
+        }
+        // The scan of a queue that is full of freed versions continues only when their point is given up.
+        missing.has_pending |= self.scanned < point.position && !(missing.has_freed && self.is_full());
+        missing
     }
 
-    pub fn set_needed_until(&mut self, key: EntryKey, item_index: usize, position: u64) {
-        self.entries.get_mut(&key).expect("the entry exists").items[item_index].needed_until = position;
+    pub fn get_item_mut(&mut self, key: EntryKey, item_index: usize) -> &mut PendingItem {
+        &mut self.entries.get_mut(&key).expect("the entry exists").items[item_index]
     }
 
     pub fn record_fetch(&mut self, key: VersionKey) {
         self.ledger.record_fetch(key);
-        self.update_item(key, |item| (item.is_fetched, item.needed_until) = (true, 0));
+        self.update_items(key.subject, key.position..=key.position, |item| {
+            (item.is_fetched, item.needed_before) = (true, 0)
+        });
     }
 
-    pub fn record_unobtainable(&mut self, key: VersionKey, is_freed: bool) {
-        self.ledger.record_unobtainable_version(key, is_freed);
-        self.update_item(key, |item| item.is_unobtainable = true);
+    /// Records that no site can supply the versions of `subject` at `positions` for the points before the commit timestamp `before`.
+    pub fn record_unobtainable(&mut self, subject: u64, positions: RangeInclusive<u64>, before: u64, is_freed: bool) {
+        self.update_items(subject, positions, |item| (item.unobtainable_before, item.is_freed) = (before, is_freed));
     }
 
-    fn update_item(&mut self, key: VersionKey, update: impl FnMut(&mut PendingItem)) {
-        let items =
-            self.entries.get_mut(&EntryKey::Subject(key.subject)).into_iter().flat_map(|entry| &mut entry.items);
-        items.filter(|item| item.timestamp == key.position).for_each(update);
+    fn update_items(&mut self, subject: u64, positions: RangeInclusive<u64>, update: impl FnMut(&mut PendingItem)) {
+        let items = self.entries.get_mut(&EntryKey::Subject(subject)).into_iter().flat_map(|entry| &mut entry.items);
+        items.filter(|item| positions.contains(&item.timestamp)).for_each(update);
     }
 
     pub fn get_entry(&self, key: EntryKey) -> &Entry {
@@ -129,9 +149,12 @@ impl Queue {
             timestamp,
             byte_count: attachment.byte_count,
             related_id,
-            needed_until: u64::MAX,
+            can_be_moved: related_id.is_none(),
+            needed_before: u64::MAX,
+            removed_at: u64::MAX,
+            unobtainable_before: 0,
             is_fetched: false,
-            is_unobtainable: false,
+            is_freed: false,
         });
         // A slice would keep the whole inbox row in memory.
         let newest = Attachment { descriptor: Bytes::copy_from_slice(&attachment.descriptor), ..attachment };
@@ -145,9 +168,11 @@ impl Queue {
         self.ledger.is_ended_by_origin(VersionKey { position: timestamp, subject: id })
     }
 
-    /// Returns whether an entry has an item with `timestamp` and `related_id`.
+    /// Returns whether an entry has an item with `timestamp` and `related_id` that has kept all later points incomplete.
     pub fn invalidate_plan(&mut self, timestamp: u64, related_id: u64) -> bool {
-        let is_match = |item: &PendingItem| (item.timestamp, item.related_id) == (timestamp, Some(related_id));
+        let is_match = |item: &PendingItem| {
+            (item.timestamp, item.related_id, item.removed_at) == (timestamp, Some(related_id), u64::MAX)
+        };
         let key = self.entries.iter().find(|(_, entry)| entry.items.iter().any(is_match)).map(|(key, _)| *key);
         self.invalid_plans.extend(key);
         key.is_some()

@@ -59,7 +59,7 @@ impl Fetcher {
         let (usable, merged) = (self.leader.streams.get_usable(self.origin), self.get_progress().merged.get());
         let list_positions = |class: &SizeClass| {
             let queue = class.queue.borrow();
-            [find_ledger_position(&queue, usable), find_queue_position(&queue, (merged, usable))]
+            [self.find_ledger_position(&queue, usable), find_queue_position(&queue, (merged, usable))]
         };
         let mut segments = BTreeMap::new();
         for after in BTreeSet::from_iter(self.classes.iter().flat_map(list_positions).flatten()) {
@@ -86,7 +86,7 @@ impl Fetcher {
         let mut is_scan_due = false;
         for (index, SizeClass { queue, .. }) in self.classes.iter().enumerate() {
             let queue = &mut *queue.borrow_mut();
-            if let Some(scanned) = find_ledger_position(queue, usable).inspect(|_| is_scan_due = true)
+            if let Some(scanned) = self.find_ledger_position(queue, usable).inspect(|_| is_scan_due = true)
                 && let Some(segment) = segments.get(&scanned)
             {
                 self.update_ledger(index, segment, &mut queue.ledger);
@@ -143,12 +143,13 @@ impl Fetcher {
             }
         }
     }
-}
 
-/// The position from which the ledger of `queue` takes items, if it can take any.
-fn find_ledger_position(queue: &Queue, usable: u64) -> Option<u64> {
-    let scanned = queue.ledger.get_scanned_position();
-    (scanned < usable && (!queue.ledger.is_full() || scanned <= queue.scanned)).then_some(scanned)
+    /// The position from which the ledger of `queue` takes items, if it can take any.
+    fn find_ledger_position(&self, queue: &Queue, usable: u64) -> Option<u64> {
+        let scanned = queue.ledger.get_scanned_position();
+        let is_full = queue.ledger.get_version_count() >= self.store.shards.options.max_ledger_version_count;
+        (scanned < usable && (!is_full || scanned <= queue.scanned)).then_some(scanned)
+    }
 }
 
 /// The position from which `queue` takes items, if it can take any.

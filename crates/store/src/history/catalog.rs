@@ -113,6 +113,13 @@ impl Shards {
         retentions.into_iter().filter_map(find_pin).collect()
     }
 
+    /// Those of [`RetainedHistory::find_closed_pin`].
+    pub fn list_closed_retirement_pins(&self) -> Vec<u64> {
+        let retentions = list_retentions(&self.get_replica(ShardId::TOPOLOGY).borrow().table).into_iter();
+        let windows = retentions.filter(|(owner, _)| matches!(owner, RetentionOwner::Retirement(_)));
+        windows.filter_map(|(_, retained)| retained.find_closed_pin()).collect()
+    }
+
     /// The timestamps of the snapshots of which the site can lack file data.
     pub fn list_incomplete_snapshots(&self) -> BTreeSet<u64> {
         self.load_recovery_points().values().flat_map(RecoveryPoints::list_incomplete_snapshots).collect()

@@ -21,6 +21,14 @@ pub enum RetentionOwner {
     Snapshot(u64),
 }
 
+impl RetentionOwner {
+    /// Pins the state at the addition of `site`, until that has fetched its import. It is stored as a snapshot that the catalog
+    /// lacks, so that release 0.4.0 keeps it too.
+    pub fn from_added_site(site: SiteId) -> Self {
+        Self::Snapshot(u64::MAX - u64::from(site.0))
+    }
+}
+
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct RetainedHistory {
     /// The commit timestamps as of which the rows stay readable.
@@ -30,6 +38,11 @@ pub struct RetainedHistory {
 }
 
 impl RetainedHistory {
+    /// For the window of a retired site, the timestamp of its snapshot once its recovery has ended. A full site keeps that data too.
+    pub fn find_closed_pin(&self) -> Option<u64> {
+        self.pins.first().copied().filter(|_| self.ranges.iter().all(|range| *range.end() < u64::MAX))
+    }
+
     fn iter_ranges(&self) -> impl Iterator<Item = RangeInclusive<u64>> {
         self.ranges.iter().cloned().chain(self.pins.iter().map(|&pin| pin..=pin))
     }

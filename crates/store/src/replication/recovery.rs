@@ -16,7 +16,11 @@ use crate::{RetainedHistory, RetentionOwner, Shards, SiteSnapshot, SnapshotError
 impl Shards {
     /// Whether the site still keeps the window of the retired `origin`. The node must hold a replica of the topology shard.
     pub(crate) fn has_retired_window(&self, origin: SiteId) -> bool {
-        let deletion = create_retention_write(RetentionOwner::Retirement(origin), &RetainedHistory::default());
+        self.has_retention(RetentionOwner::Retirement(origin))
+    }
+
+    pub(crate) fn has_retention(&self, owner: RetentionOwner) -> bool {
+        let deletion = create_retention_write(owner, &RetainedHistory::default());
         self.get_replica(ShardId::TOPOLOGY).borrow().table.get(deletion.get_key()).is_some()
     }
 

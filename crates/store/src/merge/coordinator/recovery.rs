@@ -2,6 +2,7 @@
 //!
 //! A poll changes a copy of the stored points, and the next job stores that copy. Shards and other sites are told only what is stored.
 
+use std::cell::LazyCell;
 use std::collections::BTreeMap;
 
 use pandofs_data_sync::{
@@ -37,8 +38,9 @@ impl PointTrackers {
 
     /// The other fields of `directive` must be current.
     pub fn update_directive(&self, directive: &mut Directive, shards: &Shards, stored: &SitePoints, gossip: &Gossip) {
+        let timestamp = stored.values().map(RecoveryPoints::get_last_merge_timestamp).fold(self.horizon, u64::max);
         for (&origin, points) in stored {
-            let horizon = RecoveryPoint { position: directive.merged.get(origin), timestamp: self.horizon };
+            let horizon = RecoveryPoint { position: directive.merged.get(origin), timestamp };
             let fetches = match directive.retirements.get_final_cut(origin) {
                 Some(_) => FetchDirective { horizon, settled: horizon.position, ..FetchDirective::default() },
                 None => FetchDirective {
@@ -62,11 +64,19 @@ pub(super) struct PointChanges {
     pub snapshot_events: Vec<SnapshotEvent>,
     /// The origin whose window an administrator has released.
     released_origin: Option<SiteId>,
+    /// The added sites that no longer need the data from before their addition.
+    imported_sites: Vec<SiteId>,
 }
 
 impl PointChanges {
     fn new(points: SitePoints) -> Self {
-        Self { points, marker_origins: Vec::new(), snapshot_events: Vec::new(), released_origin: None }
+        Self {
+            points,
+            marker_origins: Vec::new(),
+            snapshot_events: Vec::new(),
+            released_origin: None,
+            imported_sites: Vec::new(),
+        }
     }
 
     /// The writes of a job that commits at `timestamp`. Raises the complete positions of `state`, which the job stores.
@@ -98,6 +108,15 @@ impl PointChanges {
             if retained != describe_retention(&stored[&origin]) {
                 writes.push(create_retention_write(RetentionOwner::Recovery(origin), &retained));
             }
+        }
+        // The logs have all later versions, and are not trimmed before an added site has settled.
+        let stored_additions = LazyCell::new(|| shards.load_merge_state().added_at);
+        for (site, _) in state.added_at.iterate().filter(|&(site, time)| time > stored_additions.get(site)) {
+            let retained = RetainedHistory { ranges: Vec::new(), pins: vec![timestamp] };
+            writes.push(create_retention_write(RetentionOwner::from_added_site(site), &retained));
+        }
+        for &site in &self.imported_sites {
+            writes.push(create_retention_write(RetentionOwner::from_added_site(site), &RetainedHistory::default()));
         }
         if let Some(origin) = self.released_origin {
             writes.push(create_retention_write(RetentionOwner::Retirement(origin), &RetainedHistory::default()));
@@ -149,7 +168,12 @@ impl Coordinator {
         if let Some(points) = released_origin.and_then(|origin| site_points.get_mut(&origin)) {
             points.release_data();
         }
-        self.point_changes = Some(PointChanges { released_origin, ..PointChanges::new(site_points) });
+        let has_imported = |&site: &SiteId| {
+            (gossip.get_position(site).settled.get(shards.site) > 0 || state.retirements.get_final_cut(site).is_some())
+                && shards.has_retention(RetentionOwner::from_added_site(site))
+        };
+        let imported_sites = state.added_at.iterate().map(|(site, _)| site).filter(has_imported).collect();
+        self.point_changes = Some(PointChanges { released_origin, imported_sites, ..PointChanges::new(site_points) });
     }
 
     pub(super) fn take_point_changes(&mut self) -> PointChanges {

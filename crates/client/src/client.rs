@@ -14,7 +14,7 @@ use crate::hints::InodeCache;
 use crate::namespace::entries::KnownDirectory;
 use crate::namespace::read_ahead::Traversals;
 use crate::open_file::version_changes::VersionChanges;
-use crate::open_file::{Barrier, OpenFiles};
+use crate::open_file::{Barrier, LockGuard, OpenFiles};
 use crate::rpc::connection::{Connection, PendingCall};
 use crate::{Cancellation, Credentials, Error, Inode};
 
@@ -150,25 +150,40 @@ impl Client {
 
     /// Waits for a quorum for at most `timeout`, or for the call timeout if that is shorter.
     pub(crate) async fn send_call_with_timeout(&self, call: Call, timeout: Duration) -> Result<Reply, Error> {
-        if call.is_mutation() {
-            let is_removal =
-                matches!(call, Call::Unlink { .. } | Call::UnlinkUnchanged { .. } | Call::RemoveDirectory { .. });
-            let barrier = Barrier::for_change((!is_removal).then_some(self.credentials.uid));
-            self.wait_for_barrier(barrier).await.map_err(|error| match error {
-                // The change itself has not been sent.
-                Error::OutcomeUnknown { shard } => Error::Unavailable { shard },
-                error => error,
-            })?;
-            self.start_effect()?;
+        if !call.is_mutation() {
+            return self.send_query(call, timeout).await;
         }
+        let is_removal =
+            matches!(call, Call::Unlink { .. } | Call::UnlinkUnchanged { .. } | Call::RemoveDirectory { .. });
+        let uid = self.credentials.uid;
+        let barrier = if is_removal { Barrier::for_removal(uid) } else { Barrier::for_change(Some(uid)) };
+        self.wait_for_barrier(barrier).await.map_err(|error| match error {
+            // The change itself has not been sent.
+            Error::OutcomeUnknown { shard } => Error::Unavailable { shard },
+            error => error,
+        })?;
+        self.check_job()?;
+        self.start_effect()?;
+        let (guard, mut call) = (LockGuard::for_change(self), self.create_pending_call(call, timeout));
+        let result = match guard.has_jobs() {
+            true => self.run_until_abandoned(Box::pin(guard.send_call(&mut call))).await,
+            false => self.run_until_abandoned(self.shared.connection.send_call(&mut call)).await,
+        };
+        result.unwrap_or_else(|| Err(call.create_timeout_error(self.shared.connection.select_shard(&call))))
+    }
+
+    /// Like [`Self::send_call_with_timeout`], for a `call` that is no mutation.
+    pub(crate) async fn send_query(&self, call: Call, timeout: Duration) -> Result<Reply, Error> {
+        let (connection, mut call) = (&self.shared.connection, self.create_pending_call(call, timeout));
+        let result = self.run_until_abandoned(connection.send_call(&mut call)).await;
+        result.unwrap_or_else(|| Err(call.create_timeout_error(connection.select_shard(&call))))
+    }
+
+    fn create_pending_call(&self, call: Call, timeout: Duration) -> PendingCall {
         let mut call = PendingCall::new(self.credentials.clone(), call);
         call.recalls_own_cache = self.recalls_own_changes;
         call.set_handle_ticket(self.handle_ticket);
         call.max_timeout = timeout;
-        let connection = &self.shared.connection;
-        match self.run_until_abandoned(connection.send_call(&mut call)).await {
-            Some(result) => result,
-            None => Err(call.create_timeout_error(connection.select_shard(&call))),
-        }
+        call
     }
 }

@@ -43,6 +43,11 @@ impl Error {
         matches!(self, Self::Unavailable { .. } | Self::OutcomeUnknown { .. })
     }
 
+    /// Whether a repetition can succeed without any action of a user, and without another site.
+    pub(crate) fn is_transient(self) -> bool {
+        self.is_outage() || matches!(self, Self::Contended | Self::Content(ChunkError::NoQuorum))
+    }
+
     /// Whether an inode, or a directory on the way to it, does not exist.
     pub fn is_not_found(self) -> bool {
         matches!(self, Self::Namespace(NamespaceError::NotFound | NamespaceError::StaleInode))

@@ -13,7 +13,7 @@
 //! | barrier change | nothing: no move passes its holder below the directory | a merge that can change who reaches the directory | |
 //! | departure | which directories have left which parent | a local move to another parent | a merge that checks all departures |
 //! | policy | the `Policy` rows of a fileset on one shard | a call in the fileset, on its coordinator | every change |
-//! | move log | the `LoggedMove` and `LoggedMoveCount` rows | | merges that log a move |
+//! | move log | the `LoggedMove` and `LoggedMoveCount` rows | | merges that log a move, and commits of a conflict copy |
 //!
 //! Clients cache rows under leases on the file, group and header locks, so no change of those rows may skip its lock.
 //! A client can refer to any member of a union, so a change of one takes the group and header locks of all.

@@ -34,6 +34,8 @@ const LAN_IDLE_TIMEOUT: Duration = Duration::from_secs(20);
 const WAN_IDLE_TIMEOUT: Duration = Duration::from_secs(600);
 /// Each poll goes to a random node of the cluster, so connections that stayed open would accumulate.
 const REVOCATION_IDLE_TIMEOUT: Duration = Duration::from_secs(1);
+/// A request that the kernel retransmits after a longer outage could take effect after its sender has lost a lock.
+const LAN_DELIVERY_TIMEOUT: Duration = Duration::from_secs(4);
 
 /// Who a process is and where it runs.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -239,6 +241,8 @@ impl HostNetwork {
             preamble,
             is_bulk: channel == Channel::Bulk,
             idle_timeout,
+            delivery_timeout: Some(LAN_DELIVERY_TIMEOUT)
+                .filter(|_| self.find_wan_source(node).is_none() && channel != Channel::Bulk),
             connect_limit,
         };
 

@@ -40,6 +40,8 @@ pub(crate) struct Route {
     pub is_bulk: bool,
     /// The connection is closed after one to two times this long without a request.
     pub idle_timeout: Duration,
+    /// The kernel resets the connection once sent bytes have stayed unacknowledged for this long, also after it is closed.
+    pub delivery_timeout: Option<Duration>,
     /// Shared by the routes to one other site. A route within a site has its own, so it is never limited.
     pub connect_limit: Rc<ConnectLimit>,
 }
@@ -158,6 +160,9 @@ impl Peer {
 
 async fn open_stream(handshaker: &Handshaker, route: &Route) -> io::Result<Stream> {
     let mut socket = TcpStream::connect(&route.address).await?;
+    if let Some(timeout) = route.delivery_timeout {
+        rustix::net::sockopt::set_tcp_user_timeout(&socket, timeout.as_millis() as u32)?;
+    }
     if let Some(preamble) = route.preamble {
         socket.write_all(&preamble.encode()).await?;
     }

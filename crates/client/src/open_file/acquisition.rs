@@ -84,9 +84,11 @@ impl Buffer {
         let waiter = self.start_activity(Activity::Waiter(level));
         loop {
             self.wait_for_resumption(&caller.client, level).await?;
-            if self.get_level() >= level {
+            if self.can_serve(level) {
                 return Ok(waiter);
             }
+            // A confirmation at the level `Map` would wait for the readers of other clients.
+            let level = if self.get_level() >= level { Level::Write } else { level };
             match caller.client.wait_cancellably(self.start_acquisition(caller, level)).await? {
                 // The task has ended because its earlier callers had gone.
                 Err(Error::Cancelled) => {}
@@ -95,12 +97,15 @@ impl Buffer {
         }
     }
 
-    /// Waits for the end of a suspension. A call that needs a level also waits for the outcome of a return.
+    /// Waits for the end of a suspension. A call that needs a level also waits for the outcome of a return, and one that needs the
+    /// delegation for that of an idle mark.
     pub async fn wait_for_resumption(&self, client: &Client, level: Level) -> Result<(), Error> {
         let wait = self.wait_until(|| {
             let state = self.lock_state();
             state.check_not_fenced().is_err()
-                || !state.is_suspended() && (level == Level::None || !state.access.is_returning())
+                || !state.is_suspended()
+                    && (level == Level::None || !state.access.is_returning())
+                    && (level < Level::Write || !state.access.is_becoming_idle())
         });
         let result =
             client.wait_cancellably(client.get_runtime().run_with_timeout(client.get_call_timeout(), wait)).await?;

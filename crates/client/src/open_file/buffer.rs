@@ -59,8 +59,6 @@ pub(super) struct Buffer {
     pub is_below_reserve: Cell<bool>,
     /// Set from the refusal of a commit by a quota until the next commit.
     pub may_exceed_quota: Cell<bool>,
-    /// Whether this client has changed locks by itself under the delegation.
-    pub has_used_lock_authority: Cell<bool>,
     /// A call by name has shown the application a version that the buffer has not examined.
     pub is_other_version_reported: Cell<bool>,
     /// Held while a recall of the delegation is served.
@@ -99,6 +97,10 @@ pub(super) enum Activity {
     Close,
     /// The next commit returns the delegation.
     Return,
+    /// The pages can have stores that were made under a lost lock.
+    UnguardedStores,
+    /// The next commit stores the locks that the client has granted itself.
+    LockStorage,
     Probe,
     BackgroundCommit,
     Other,
@@ -132,6 +134,7 @@ impl Buffer {
             content: editor.share_content(),
             counter: table.counter.clone(),
             lease_end: Duration::ZERO.into(),
+            contact: client.get_session(client.get_home_shard(inode)).contact.clone(),
             unchecked_size: file.unchecked_size.unwrap_or(u64::MAX).into(),
         };
         let buffer = Rc::new_cyclic(|this| Self {
@@ -154,7 +157,6 @@ impl Buffer {
             has_passed_probe: Cell::new(false),
             is_below_reserve: Cell::new(false),
             may_exceed_quota: Cell::new(false),
-            has_used_lock_authority: Cell::new(false),
             is_other_version_reported: Cell::new(false),
             recall_lock: Mutex::new(()),
             activities: RefCell::default(),
@@ -201,8 +203,22 @@ impl Buffer {
         self.lock_state().access.get_epoch()
     }
 
+    /// See [`SharedBuffer::can_serve`].
+    pub fn can_serve(&self, level: Level) -> bool {
+        self.shared.can_serve(&self.lock_state(), level, self.get_time())
+    }
+
+    pub fn get_delegation_end(&self) -> Duration {
+        self.lock_state().access.get_delegation_end(*self.shared.contact.lock())
+    }
+
     pub fn is_savable(&self) -> bool {
         self.lock_state().is_savable()
+    }
+
+    /// Whether it has a handle, or edits that its last one has left.
+    pub fn is_open(&self) -> bool {
+        self.is_savable() || !self.lock_state().handles.is_empty()
     }
 
     pub fn check_not_fenced(&self) -> Result<(), Error> {

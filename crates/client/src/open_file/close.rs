@@ -4,20 +4,22 @@ use std::collections::BTreeMap;
 use std::pin::pin;
 use std::rc::Rc;
 
-use futures_util::future::{join, join_all};
+use futures_util::future::{OptionFuture, join, join_all};
 use pandofs_protocol::limits::MAX_GROUP_COMMIT_COUNT;
 use tokio::sync::oneshot;
 
 use super::acquisition::Caller;
 use super::buffer::{Activity, Buffer};
-use super::state::{HandleEvent, HandleId, Linkage};
+use super::state::{HandleId, Linkage};
 use super::{Barrier, File};
 use crate::{Client, Error, LockOwner};
 
 impl File {
     /// Saves the edits of all handles. After an error they are kept, and a later call can save them.
     pub async fn sync(&self) -> Result<(), Error> {
-        self.save_edits(&self.get_caller(), true).await.inspect_err(|&error| self.record_reported_error(error))
+        let caller = self.get_caller();
+        self.save_edits(&caller, true).await.inspect_err(|&error| self.record_reported_error(&caller, error))?;
+        caller.client.report_dropped_edits()
     }
 
     pub(super) async fn save_edits(&self, caller: &Caller, collects_stores: bool) -> Result<(), Error> {
@@ -25,57 +27,47 @@ impl File {
         if self.is_writable() { self.buffer.check_not_fenced().and(result) } else { result }
     }
 
-    pub(super) fn record_reported_error(&self, error: Error) {
+    pub(super) fn record_reported_error(&self, caller: &Caller, error: Error) {
         if error != Error::Cancelled {
-            self.buffer.lock_state().record_reported_failure(self.id);
+            self.buffer.record_reported_error(&caller.client, self.id);
         }
     }
 
     /// Serves the `close` of one descriptor of this handle, which stays usable. It releases the locks of `owner`, and saves the
-    /// edits if the handle is writable. After an error, it [abandons](Self::abandon_edits) them.
+    /// edits if the handle is writable. Shells and exiting processes ignore its error, so that counts as unreported.
     pub async fn close_descriptor(&self, owner: LockOwner) -> Result<(), Error> {
-        let (caller, last_number) = (self.get_caller(), self.buffer.get_last_number());
+        let caller = self.get_caller();
         let _activity = self.is_writable().then(|| self.buffer.start_activity(Activity::Close));
         // A read-only handle neither waits for the edits of other handles nor reports their errors.
         let save = async { if self.is_writable() { self.save_edits(&caller, true).await } else { Ok(()) } };
         let (released, saved) = self.client.run_in_turn(self.release_owner(owner), save).await;
-        if saved.is_err() {
-            self.record_event(HandleEvent::Abandoned(last_number));
-        }
         self.buffer.prepare_restoration().await;
         released.and(saved)
     }
 
-    /// Has the unsaved edits discarded at the release of this handle, unless a further edit follows, or another writable handle
-    /// has not abandoned them.
-    pub fn abandon_edits(&self) {
-        self.record_event(HandleEvent::Abandoned(self.buffer.get_last_number()));
-    }
-
     /// Like [`Self::close`], for a handle that is shared. It must not be used for further edits or locks.
     pub async fn release_handle(&self) -> Result<(), Error> {
-        match self.start_release() {
-            Some(release) => release.await,
-            None => Ok(()),
-        }
+        OptionFuture::from(self.start_release(true)).await.unwrap_or(Ok(()))
+    }
+
+    /// Like [`Self::release_handle`], if no program gets the result. After an error the edits are kept, and saved later.
+    pub async fn release_in_background(&self) -> Result<(), Error> {
+        OptionFuture::from(self.start_release(false)).await.unwrap_or(Ok(()))
     }
 
     /// Saves the edits, if the handle is writable, and releases its locks. After an error their outcome is unknown: they are
-    /// discarded unless another handle of this client is open for writing.
+    /// discarded unless another handle of this client is open for writing, or has left edits too.
     pub async fn close(self) -> Result<(), Error> {
         self.release_handle().await
     }
 
     /// Returns `None` if there is nothing to wait for.
-    fn start_release(&self) -> Option<impl Future<Output = Result<(), Error>> + use<>> {
+    fn start_release(&self, reports_error: bool) -> Option<impl Future<Output = Result<(), Error>> + use<>> {
         if self.is_released.replace(true) {
             return None;
         }
         let (buffer, id, caller, is_writable) = (self.buffer.clone(), self.id, self.get_caller(), self.is_writable());
-        let last_number = buffer.get_last_number();
-        if is_writable && buffer.lock_state().handles.have_abandoned(last_number) {
-            buffer.start_discard();
-        }
+        buffer.get_table().record_handle_release(id);
         if !self.has_locks() && !(is_writable && (self.has_unsaved_edits() || self.is_fenced())) {
             buffer.remove_handle(id);
             return None;
@@ -91,6 +83,9 @@ impl File {
                 }
             };
             let (released, saved) = caller.client.run_in_turn(unlock, save).await;
+            if reports_error && released.and(saved).is_err() {
+                buffer.record_reported_error(&caller.client, id);
+            }
             drop(activity);
             buffer.remove_handle(id);
             released.and(saved).inspect_err(
@@ -102,7 +97,7 @@ impl File {
 
 impl Drop for File {
     fn drop(&mut self) {
-        drop((self.start_release(), self.cache.take()));
+        drop((self.start_release(false), self.cache.take()));
         self.buffer.notify_waiters();
     }
 }
@@ -119,19 +114,15 @@ impl Buffer {
         client.wait_for_barrier(Barrier::for_save(self).with_stores(collects_stores)).await
     }
 
-    fn get_last_number(&self) -> u64 {
-        self.lock_state().get_last_batch().map_or(0, |batch| batch.last_number)
+    fn record_reported_error(&self, caller: &Client, id: HandleId) {
+        self.lock_state().record_reported_failure(id);
+        caller.record_reported_drop(self);
     }
 
     fn remove_handle(self: &Rc<Self>, id: HandleId) {
-        let mut state = self.lock_state();
-        state.handles.remove_handle(id);
-        let has_writer = state.handles.count_writers() > 0;
-        drop(state);
+        self.lock_state().handles.remove_handle(id);
         self.prune_former_bases();
-        if !has_writer {
-            self.start_discard();
-        }
+        self.discard_unneeded_edits();
         self.schedule_idle_return();
         self.notify_waiters();
     }

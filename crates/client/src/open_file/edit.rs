@@ -9,7 +9,7 @@ use super::acquisition::Caller;
 use super::buffer::{Activity, ActivityGuard};
 use super::quota::describe_growth;
 use super::state::{EditKind, EditVerdict, HandleEvent, Linkage, keeps_set_id_bits};
-use super::{APPEND, Barrier, File, Level, WHOLE_FILE};
+use super::{APPEND, Barrier, File, Level, LockGuard, WHOLE_FILE};
 use crate::{ChunkError, ChunkRun, Credentials, Error, NamespaceError};
 
 /// Other sites fetch data only once a version refers to it, so a large file is committed while it is written.
@@ -65,6 +65,7 @@ impl Edit<'_> {
     }
 
     fn apply_change(&mut self, kind: EditKind, change: impl FnOnce() -> Result<(), ChunkError>) -> Result<(), Error> {
+        self.caller.client.check_job()?;
         self.caller.client.start_effect()?;
         let keeps_base = self.file.check_edit(&self.caller, &self.replaced) == EditVerdict::KeepBase;
         self.file.record_change(&self.user, kind, keeps_base, change)?;
@@ -83,7 +84,7 @@ impl Edit<'_> {
         drop(activity);
         // A shell ignores the error of `close`, and would leave an empty file without a message.
         if file.buffer.is_below_reserve.get() && file.get_size() > 0 {
-            file.save_edits(&caller, false).await.inspect_err(|&error| file.record_reported_error(error))?;
+            file.save_edits(&caller, false).await.inspect_err(|&error| file.record_reported_error(&caller, error))?;
         }
         if keeps_set_id_bits(&user) || !file.has_set_id_bits() {
             return Ok(());
@@ -112,12 +113,13 @@ impl File {
             return Err(Error::WrongAccessMode);
         }
         let (buffer, caller, user) = (&self.buffer, self.get_caller(), self.editing_user.borrow().clone());
-        buffer.check_not_fenced()?;
+        buffer.check_not_fenced().inspect_err(|&error| self.record_reported_error(&caller, error))?;
+        caller.client.check_job()?;
         let _activity = buffer.start_activity(Activity::EditStart);
         buffer.commit_sibling_edits(&caller.client).await?;
         self.wait_for_space(&caller, replaced.end != u64::MAX)
             .await
-            .inspect_err(|&error| self.record_reported_error(error))?;
+            .inspect_err(|&error| self.record_reported_error(&caller, error))?;
         let (mut fetched_base, mut needs_change, mut size_limit) = (None, false, None);
         loop {
             let waiter = buffer.wait_for_level(&caller, level.max(Level::Write)).await?;
@@ -142,6 +144,12 @@ impl File {
                 drop(waiter);
                 Box::pin(self.fetch_kept_data(&caller, replaced.clone())).await?;
                 fetched_base = base;
+            } else if !self.has_unsaved_edits() && !LockGuard::for_change(&caller.client).is_confirmed() {
+                drop(waiter);
+                caller
+                    .client
+                    .wait_cancellably(Box::pin(LockGuard::for_change(&caller.client).confirm_locks()))
+                    .await??;
             } else {
                 return Ok(Edit {
                     file: self,
@@ -263,7 +271,9 @@ impl File {
             return buffer.check_not_fenced();
         }
         let keeps_base = buffer.lock_state().handles.has_outdated_mapping();
-        self.record_change(&user, EditKind::WriteBack, keeps_base, || buffer.editor.stage_write(Some(offset), data))
+        self.record_change(&user, EditKind::WriteBack, keeps_base, || buffer.editor.stage_write(Some(offset), data))?;
+        buffer.mark_unguarded_stores();
+        Ok(())
     }
 
     pub async fn write_at(&self, offset: u64, data: &[u8]) -> Result<(), Error> {

@@ -1,4 +1,4 @@
-//! What becomes of edits that cannot be committed: those of an evicted buffer, and those of a failed `close`.
+//! What becomes of edits that cannot be committed: those of an evicted buffer, and those made under a lost lock.
 
 use std::rc::Rc;
 
@@ -47,6 +47,11 @@ impl Buffer {
 
     /// Discards the edits, and fails the existing handles with `error` from now on. New ones get another buffer.
     pub fn fence_handles(self: &Rc<Self>, error: Error) {
+        self.record_dropped_edits(self.list_uninformed_jobs(), error);
+        self.fence_buffer(error);
+    }
+
+    fn fence_buffer(self: &Rc<Self>, error: Error) {
         if !self.lock_state().fence_handles(error) {
             return;
         }
@@ -61,10 +66,13 @@ impl Buffer {
 
     /// Like [`Self::fence_handles`], but the content becomes a conflict copy. No commit may be running.
     pub fn fence_and_save_copy(self: &Rc<Self>) {
+        let jobs = self.list_uninformed_jobs();
         let Some(batch) = self.start_commit() else { return };
         let (buffer, registration) = (self.clone(), self.get_locks().get_registration());
         self.is_committing.set(true);
-        self.fence_handles(Error::Fenced);
+        // The edits count as dropped until the copy is saved.
+        self.record_dropped_edits(jobs, Error::Fenced);
+        self.fence_buffer(Error::Fenced);
         self.client.get_router().spawn_cleanup(async move {
             let renewal = registration.map(|each| Call::RenewLocks { inode: each.inode, holder: each.holder });
             // Edits under a lock that has passed to another client are an unfinished transaction.
@@ -72,17 +80,32 @@ impl Buffer {
                 Some(call) => buffer.client.send_call(call).await == Err(NamespaceError::LocksLost.into()),
                 None => false,
             };
-            if !has_lost_locks && let Err(error) = buffer.save_conflict_copy(&batch).await {
-                tracing::warn!(inode = ?buffer.get_inode(), %error, "the conflict copy of a fenced file was not saved");
+            if !has_lost_locks {
+                match buffer.save_conflict_copy(&batch).await {
+                    Ok(()) => buffer.get_table().unreported_drops.borrow_mut().retain(|&(_, id), _| id != buffer.id),
+                    Err(error) => tracing::warn!(inode = ?buffer.get_inode(), %error, "the conflict copy of a fenced file was not saved"),
+                }
             }
             buffer.end_commit();
         });
     }
 
+    async fn sleep_before_retry(&self) {
+        self.client.get_runtime().sleep(self.client.get_timeouts().retry_delay).await;
+    }
+
+    /// Continues through outages.
     async fn save_conflict_copy(&self, batch: &EditBatch) -> Result<(), Error> {
         probe!("client.fenced_edits_copied");
         loop {
-            let mut version = self.describe_version(batch, &self.editor.flush().await?);
+            let manifest = match self.editor.flush().await.map_err(Error::from) {
+                Err(error) if error.is_transient() => {
+                    self.sleep_before_retry().await;
+                    continue;
+                }
+                result => result?,
+            };
+            let mut version = self.describe_version(batch, &manifest);
             (version.target, version.lock_holder, version.may_exceed_quota) = (CommitTarget::ConflictCopy, None, true);
             let commit = FileCommit {
                 file: self.get_reference(),
@@ -91,8 +114,13 @@ impl Buffer {
                 disposition: Disposition::Keep,
                 locks: None,
             };
-            let reply =
-                self.client.shared.connection.send_call(&mut self.get_writer().create_commit_call(vec![commit])).await;
+            let mut call = self.get_writer().create_commit_call(vec![commit]);
+            let reply = loop {
+                match self.client.shared.connection.send_call(&mut call).await {
+                    Err(error) if error.is_transient() && !call.has_expired => self.sleep_before_retry().await,
+                    reply => break reply,
+                }
+            };
             let CommitResult::Refused(mut refusals) = expect_reply!(reply?, Commits)? else { return Ok(()) };
             match refusals.pop().map(|(_, refusal)| refusal) {
                 None => {}
@@ -103,30 +131,6 @@ impl Buffer {
                 Some(Refusal::Fenced | Refusal::Deleted(_)) => return Err(NamespaceError::StaleInode.into()),
             }
         }
-    }
-
-    /// Returns to the base. Edits that no writer keeps would otherwise block the other writers of the site.
-    pub fn start_discard(self: &Rc<Self>) {
-        if !self.lock_state().start_discard() {
-            return;
-        }
-        tracing::warn!(inode = ?self.get_inode(), "discarding edits that could not be committed");
-        let (buffer, activity) = (self.clone(), self.start_activity(Activity::Other));
-        self.get_table().commits_changed.notify_waiters();
-        self.notify_waiters();
-        self.client.get_runtime().spawn(async move {
-            let _guards = (activity, buffer.suspend_and_drop_pages().await);
-            buffer.wait_until(|| !buffer.is_committing.get()).await;
-            let old_size = buffer.editor.get_size();
-            buffer.editor.discard_edits();
-            buffer.lock_state().finish_discard();
-            buffer.list_caches().iter().for_each(|cache| cache.record_replacement(old_size, buffer.editor.get_size()));
-            buffer.expire_attributes();
-            if buffer.has_edits_in_base.get() {
-                buffer.fence_handles(Error::Fenced);
-            }
-            buffer.schedule_idle_return();
-        });
     }
 }
 

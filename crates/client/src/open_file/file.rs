@@ -10,7 +10,7 @@ use super::state::{HandleEvent, HandleId, Linkage};
 use super::{Level, PageCache, SharedFile};
 use crate::{AccessMask, Attributes, Client, Credentials, ThreadId};
 
-/// A handle of a regular file. Dropping it commits in the background, where an error can only be logged.
+/// A handle of a regular file. Dropping it commits in the background, and keeps the edits until that succeeds.
 ///
 /// Edits are visible to all handles of this client at once, and to other clients after a commit.
 pub struct File {
@@ -31,6 +31,7 @@ impl File {
     pub(super) fn new(client: &Client, buffer: Rc<Buffer>, access: AccessMask) -> Self {
         let id = client.shared.open_files.allocate_ticket();
         buffer.lock_state().insert_handle(id, access, client.credentials.uid);
+        buffer.lock_state().add_job(id, client.find_job());
         buffer.record_user_thread(client.thread);
         client.start_lease_renewals();
         buffer.last_opener.replace(Caller { client: client.clone(), mask: access });
@@ -66,9 +67,7 @@ impl File {
         buffer.ensure_watch();
         // The running suspension can have missed the pages that `cache` has kept from earlier handles.
         let is_suspended = buffer.lock_state().is_suspended();
-        if is_suspended && is_first_handle
-            || self.is_readable() && (is_suspended || self.get_level() < self.get_page_level())
-        {
+        if is_suspended && is_first_handle || self.is_readable() && !buffer.can_serve(self.get_page_level()) {
             self.client.run_detached(async move { drop(buffer.suspend_and_drop_pages().await) }).await;
         }
     }
@@ -76,7 +75,12 @@ impl File {
     /// Makes the calls that start from now on those of `thread`, for a handle that several threads share.
     pub fn set_thread(&self, thread: ThreadId) {
         self.buffer.record_user_thread(thread);
-        self.thread.set(thread);
+        if self.thread.replace(thread) != thread && thread != ThreadId::UNKNOWN {
+            let (table, job) = (self.buffer.get_table(), self.get_caller().client.find_job());
+            self.buffer.lock_state().add_job(self.id, job);
+            table.locking_handles.borrow_mut().entry(self.id).and_modify(|handle| handle.jobs.extend([job]));
+            table.lost_locks.borrow_mut().entry(self.id).and_modify(|jobs| jobs.extend([job]));
+        }
     }
 
     pub(super) fn get_thread(&self) -> ThreadId {

@@ -14,6 +14,9 @@ use super::state::{AccessEvent, Linkage};
 use crate::error::expect_reply;
 use crate::{Attributes, Client, Error, Inode};
 
+/// Below 2 s.
+const LOCK_STORAGE_TICK_COUNT: u64 = 12;
+
 pub(super) struct Origin {
     /// See [`FileReference::opened_at`]. A later handle joins only after the buffer has followed any revival.
     pub opened_at: u64,
@@ -51,6 +54,9 @@ impl OpenFiles {
     pub fn advance_ticks(&self, is_check_due: impl Fn(u64) -> bool) -> Vec<(u64, Inode, Vec<Inode>)> {
         let advance_tick = |buffer: Rc<Buffer>| {
             buffer.origin.tick_count.update(|count| count + 1);
+            if buffer.origin.tick_count.get().is_multiple_of(LOCK_STORAGE_TICK_COUNT) {
+                buffer.store_granted_locks();
+            }
             let leases = (buffer.origin.tick_count.get(), buffer.get_inode(), buffer.get_locks().list_locked_inodes());
             if is_check_due(leases.0) && buffer.lock_state().has_writers() {
                 // After an error, the next check tries again.
@@ -62,14 +68,18 @@ impl OpenFiles {
             }
             leases
         };
-        let is_open =
-            |buffer: &Rc<Buffer>| buffer.check_not_fenced().is_ok() && !buffer.lock_state().handles.is_empty();
+        let is_open = |buffer: &Rc<Buffer>| buffer.check_not_fenced().is_ok() && buffer.is_open();
         self.list_all_buffers().into_iter().filter(is_open).map(advance_tick).collect()
     }
 
     /// This client has removed the last name of `inode`.
     pub fn record_unlink(&self, inode: Inode) {
-        self.list_buffers(inode).iter().for_each(|buffer| buffer.lock_state().set_linkage(Linkage::Unlinked));
+        for buffer in self.list_buffers(inode) {
+            buffer.lock_state().set_linkage(Linkage::Unlinked);
+            // It can continue in a conflict copy, whose delegation another buffer has.
+            buffer.handle_access_event(AccessEvent::DelegationDoubted);
+            buffer.discard_unneeded_edits();
+        }
     }
 }
 

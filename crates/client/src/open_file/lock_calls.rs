@@ -2,7 +2,7 @@
 //!
 //! The leader stores that set, and arbitrates between clients. But while a delegation
 //! [may grant locks](pandofs_protocol::Delegation::may_grant_locks), no other client has or gets one, so a change needs no call.
-//! The return of that delegation stores the set.
+//! The return of that delegation stores the set, and so does a commit about every 2 s.
 
 use std::rc::{Rc, Weak};
 use std::time::Duration;
@@ -15,6 +15,7 @@ use super::acquisition::Caller;
 use super::buffer::{Activity, Buffer};
 use super::lock_set::LockSet;
 use super::lock_table::LockGroup;
+use super::state::TRUSTED_LEASE;
 use super::{Barrier, Level};
 use crate::error::expect_reply;
 use crate::rpc::connection::PendingCall;
@@ -44,6 +45,28 @@ impl Buffer {
         })
     }
 
+    /// Lets long-held locks outlast an eviction, which any `stat` can cause. Their loss would fail their whole job.
+    pub fn store_granted_locks(self: &Rc<Self>) {
+        // A commit of edits is subject to the write order.
+        let is_due = |buffer: &Self| {
+            buffer.has_granted_locks()
+                && !buffer.is_committing.get()
+                && !buffer.lock_state().is_dirty()
+                && buffer.can_serve(Level::Write)
+        };
+        if !is_due(self) {
+            return;
+        }
+        let (buffer, group) = (self.clone(), self.get_locks());
+        self.client.get_runtime().spawn(async move {
+            if let Some(_guard) = group.change_lock.try_lock().ok().filter(|_| is_due(&buffer)) {
+                let _activity = buffer.start_activity(Activity::LockStorage);
+                buffer.client.start_transaction(vec![buffer.clone()], None);
+                buffer.wait_until(|| !buffer.is_committing.get()).await;
+            }
+        });
+    }
+
     /// The leader has stored the held locks as those of `holder`.
     pub fn register_locks(&self, inode: Inode, holder: LockHolder) {
         let (group, registration) = (self.get_locks(), LockRegistration { inode, holder });
@@ -56,21 +79,14 @@ impl Buffer {
     }
 
     /// Edits that were made under a lock must not be committed after its release, so they are saved now or never. The release
-    /// also tells the next holder that the edits of other files are saved. Under a delegation, the next holder is on this client
-    /// and shares its mappings, so their stores are committed soon after, or by the return.
+    /// also tells the next holder that the edits of other files are saved.
     pub async fn commit_or_fence(self: &Rc<Self>, client: &Client) -> Result<(), Error> {
         let group = self.get_locks();
         let commit = async || {
-            let collects_stores = !group.has_unstored_locks();
-            if !collects_stores {
-                client.schedule_store_commit();
-            }
             for buffer in group.list_buffers() {
-                buffer.save_edits(client, collects_stores).await?;
+                buffer.save_edits(client, true).await?;
             }
-            client
-                .wait_for_barrier(Barrier::for_change(Some(client.credentials.uid)).with_stores(collects_stores))
-                .await
+            client.wait_for_barrier(Barrier::for_change(Some(client.credentials.uid))).await
         };
         let had_edits = self.lock_state().is_dirty();
         self.repeat_through_outage(commit).await.inspect_err(|_| group.fence_buffers())?;
@@ -177,7 +193,6 @@ impl Buffer {
             } else if trusts_clock && holder.lock_state().access.is_confirmed(self.get_time())
                 || is_release && may_skip_confirmation
             {
-                holder.has_used_lock_authority.set(true);
                 return Ok(true);
             } else if let Some(epoch) = holder.get_epoch().filter(|_| holder.check_not_fenced().is_err()) {
                 Box::pin(holder.return_delegation(epoch)).await?;
@@ -205,11 +220,13 @@ impl Buffer {
             group.set_held_locks(LockSet::default());
         }
         let request = SetLocks { inode, holder, is_new_holder: current.is_none(), opened_at, base, locks };
-        let mut call = PendingCall::new(client.credentials.clone(), Call::SetLocks(request));
+        let (mut call, sent_at) =
+            (PendingCall::new(client.credentials.clone(), Call::SetLocks(request)), self.get_time());
         let result = self.repeat_through_outage(async || client.shared.connection.send_call(&mut call).await).await;
         let outcome = expect_reply!(result.inspect_err(|&error| self.observe_error(error))?, Locks)?;
         if let (LockOutcome::Granted { inode, .. }, None) = (outcome, current) {
             self.register_locks(inode, holder);
+            group.registration_end.set(sent_at + TRUSTED_LEASE);
         }
         Ok(outcome)
     }
@@ -219,13 +236,31 @@ impl Client {
     async fn renew_locks(self, group: Weak<LockGroup>, registration: LockRegistration) {
         let find_group = || group.upgrade().filter(|group| group.get_registration() == Some(registration));
         self.get_runtime().sleep(LOCK_RENEWAL_INTERVAL).await;
-        while let Some(inode) = find_group().and_then(|group| group.list_locked_inodes().pop()) {
-            match (self.send_call(Call::RenewLocks { inode, holder: registration.holder }).await, find_group()) {
-                (Err(Error::Unavailable { .. }), _) => continue,
-                (Err(error), Some(group)) => group.list_buffers().iter().for_each(|buffer| buffer.observe_error(error)),
-                _ => {}
+        while let Some(group) = find_group() {
+            let result = self.renew_registration(&group, Duration::MAX).await;
+            drop(group);
+            if !matches!(result, Err(Error::Unavailable { .. })) {
+                self.get_runtime().sleep(LOCK_RENEWAL_INTERVAL).await;
             }
-            self.get_runtime().sleep(LOCK_RENEWAL_INTERVAL).await;
         }
+    }
+
+    /// Extends the lease of the locks that the leader stores, or finds that they are lost.
+    pub(super) async fn renew_registration(&self, group: &LockGroup, timeout: Duration) -> Result<(), Error> {
+        let Some((registration, inode)) = group.get_registration().zip(group.list_locked_inodes().pop()) else {
+            return Ok(());
+        };
+        let sent_at = self.get_runtime().get_monotonic_time();
+        match self.send_query(Call::RenewLocks { inode, holder: registration.holder }, timeout).await {
+            _ if group.get_registration() != Some(registration) => {}
+            Err(Error::Namespace(NamespaceError::LocksLost)) => group.forget_locks(),
+            // Nobody can lock a file whose record is purged.
+            Err(error) if !error.is_not_found() => {
+                group.list_buffers().iter().for_each(|buffer| buffer.observe_error(error));
+                return Err(error);
+            }
+            _ => group.registration_end.update(|end| end.max(sent_at + TRUSTED_LEASE)),
+        }
+        Ok(())
     }
 }

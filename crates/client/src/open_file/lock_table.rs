@@ -3,6 +3,7 @@
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
 use std::rc::{Rc, Weak};
+use std::time::Duration;
 
 use pandofs_protocol::LockRegistration;
 use tokio::sync::{Mutex, Notify};
@@ -28,6 +29,8 @@ pub(super) struct LockGroup {
     pub authority_request_count: Cell<u32>,
     /// Set while the leader stores locks of this client.
     registration: Cell<Option<LockRegistration>>,
+    /// The monotonic time before which the leader cannot have evicted the holder of `registration`.
+    pub registration_end: Cell<Duration>,
     /// The files to which the buffers have moved during `registration`, oldest first.
     successors: RefCell<Vec<Inode>>,
     /// Held during a change.
@@ -61,6 +64,7 @@ impl LockGroup {
 
     pub fn set_registration(&self, registration: Option<LockRegistration>) {
         self.registration.set(registration);
+        self.registration_end.take();
         self.successors.take();
     }
 
@@ -118,10 +122,11 @@ impl LockGroup {
 
     /// For a holder that the leader has evicted, or will evict because its lease is no longer renewed.
     pub fn forget_locks(&self) {
-        self.handle_locks.take();
+        let handle_locks = self.handle_locks.take();
         self.set_registration(None);
         self.set_held_locks(LockSet::default());
         self.fence_buffers();
+        self.list_buffers().first().inspect(|buffer| buffer.get_table().record_lost_locks(handle_locks.into_keys()));
     }
 }
 

@@ -14,6 +14,7 @@ use tokio::sync::oneshot;
 
 use super::acquisition::Caller;
 use super::buffer::{Activity, Buffer};
+use super::lock_guards::LockingHandle;
 use super::lock_table::LockGroup;
 use super::state::{HandleId, Mover};
 use super::{File, Level};
@@ -165,7 +166,12 @@ impl File {
         let reply = self.client.get_runtime().run_with_timeout(self.client.get_call_timeout(), receiver).await;
         let Ok(Ok((result, acknowledgement))) = reply else { return Err(self.create_timeout_error()) };
         if result == Ok(true) {
+            // The locks can have been lost since the task has ended.
+            self.buffer.check_not_fenced()?;
             self.buffer.get_locks().assign_to_handle(self.id, lock);
+            let jobs = self.buffer.lock_state().handles.list_jobs(self.id);
+            let handle = LockingHandle { buffer: Rc::downgrade(&self.buffer), jobs, is_released: false };
+            self.buffer.get_table().locking_handles.borrow_mut().insert(self.id, handle);
             let _ = acknowledgement.send(());
         }
         result
@@ -193,10 +199,11 @@ impl File {
         self.start_handle_unlock().await
     }
 
-    /// Like [`Self::release_locks`], for locks on which their owners still rely. It fences the file if there are any.
+    /// Like [`Self::release_locks`], for locks on which their owners still rely. If there are any, it fences the file and their jobs.
     pub async fn revoke_locks(&self) -> Result<(), Error> {
         if self.has_locks() {
             self.buffer.get_locks().fence_buffers();
+            self.buffer.get_table().record_lost_locks([self.id]);
         }
         self.release_locks().await
     }
@@ -217,11 +224,14 @@ impl File {
         F: FnOnce(&LockGroup) -> Vec<(LockOwner, LockRange)> + 'static,
     {
         let (buffer, client, (sender, receiver)) = (self.buffer.clone(), self.get_caller().client, oneshot::channel());
-        let (runtime, shard) = (client.get_runtime().clone(), client.get_home_shard(buffer.get_inode()));
+        let (runtime, shard, id) = (client.get_runtime().clone(), client.get_home_shard(buffer.get_inode()), self.id);
         self.start_change(async move |group| {
             let saved = buffer.commit_or_fence(&client).await;
             let ranges = list_ranges(group);
             ranges.iter().for_each(|&(owner, range)| group.remove_from_handles(owner, range));
+            if !group.has_handle_locks(id) {
+                buffer.get_table().locking_handles.borrow_mut().remove(&id);
+            }
             let released = buffer
                 .change_locks(&client, true, |locks| {
                     ranges.iter().for_each(|&(owner, range)| locks.remove_range(owner, range))

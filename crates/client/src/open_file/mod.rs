@@ -6,7 +6,7 @@
 //!
 //! The code relies on five invariants:
 //!
-//! 1. Each edit is accepted under a delegation.
+//! 1. Each edit is accepted under a delegation that cannot have ended, and is never dropped silently.
 //! 2. An accepted edit needs no other site to be committed, because the chunks that it keeps are fetched first.
 //! 3. A delegation ends only by a log entry. Timeouts choose when, and epochs decide which commits succeed.
 //! 4. The pages of a [`PageCache`] are dropped before another version is shown.
@@ -22,8 +22,11 @@ mod close;
 mod edit;
 mod fencing;
 mod file;
+mod jobs;
+mod kept_edits;
 mod location;
 mod lock_calls;
+mod lock_guards;
 mod lock_set;
 mod lock_table;
 mod locks;
@@ -47,6 +50,7 @@ mod write_order;
 
 pub use self::edit::Edit;
 pub use self::file::File;
+pub(crate) use self::lock_guards::LockGuard;
 pub use self::open::OpenOptions;
 pub use self::order_scope::SessionLookup;
 pub use self::page_cache::{InodeLock, PageCache, WHOLE_FILE};

@@ -36,10 +36,15 @@ impl File {
         }
         loop {
             let level = self.get_page_level();
-            let _guards = (buffer.start_activity(Activity::Fill(level)), buffer.wait_for_level(&caller, level).await?);
-            if level == Level::Map {
-                buffer.clear_idle_mark();
-            }
+            let _fill = buffer.start_activity(Activity::Fill(level));
+            let _waiter = match buffer.wait_for_level(&caller, level).await {
+                // A failed page fault would kill a process whose stores the holder can still save.
+                Err(error) if error.is_outage() && level == Level::Map && self.get_level() == level => {
+                    self.client.get_runtime().sleep(self.client.get_timeouts().retry_delay).await;
+                    continue;
+                }
+                result => result?,
+            };
             let generation = self.get_generation();
             self.record_read(caller.client.thread)?;
             // The chunks that an abandoned read has requested still reach the chunk cache.

@@ -156,7 +156,10 @@ impl Buffer {
             self.handle_access_event(AccessEvent::EpochEnded(epoch));
             return self.client.return_unused_epoch(recall.inode, self.id, epoch).await;
         }
-        while self.get_epoch() == Some(epoch) && self.return_delegation(epoch).await.is_err() {
+        while self.get_epoch() == Some(epoch)
+            && let Err(error) = self.return_delegation(epoch).await
+        {
+            self.discard_blocking_edits(error);
             self.client.get_runtime().sleep(self.client.get_timeouts().retry_delay).await;
         }
     }
@@ -186,13 +189,7 @@ impl Buffer {
         if self.get_epoch() != Some(epoch) {
             return Ok(());
         }
-        let mut commit = pin!(async {
-            // The releases of locks under the delegation have left the stores to other mappings for this moment.
-            if self.has_used_lock_authority.take() && !self.is_savable() {
-                client.wait_for_barrier(Barrier::for_change(None)).await?;
-            }
-            client.wait_for_barrier(Barrier::for_recall(self, Disposition::Return)).await
-        });
+        let mut commit = pin!(client.wait_for_barrier(Barrier::for_recall(self, Disposition::Return)));
         let result = runtime.run_with_timeout(client.get_timeouts().stall, &mut commit).await;
         drop(inode_locks);
         match result {

@@ -3,13 +3,16 @@
 use std::cell::{Cell, RefCell};
 use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
+use std::sync::Arc;
 
 use futures_util::future::{join, join_all};
 use pandofs_protocol::timing::{FILE_POLL_TIME, POLL_TIME, WRITE_LEASE};
 use pandofs_protocol::{BufferId, Call, FilePoll, FileRecalls, FileReport, Reply, Request, Response, Sequence};
 use pandofs_transport::{Service, ShardId};
+use parking_lot::Mutex;
 
 use super::buffer::Buffer;
+use super::state::Contact;
 use crate::rpc::connection::{ATTEMPT_TIMEOUT, MAX_RETRY_DELAY};
 use crate::{Client, Credentials, Inode};
 
@@ -21,6 +24,7 @@ pub(super) struct Session {
     /// The highest id that a leader has given this session.
     id: Cell<Option<Sequence>>,
     received: Cell<Sequence>,
+    pub contact: Arc<Mutex<Contact>>,
     /// The buffers of which the leader can know.
     watched_ids: RefCell<BTreeSet<BufferId>>,
     /// The buffers for which the next poll has a [`FileReport::Watch`].
@@ -40,6 +44,7 @@ impl Client {
             shard,
             id: Cell::new(None),
             received: Cell::default(),
+            contact: Arc::default(),
             watched_ids: RefCell::default(),
             unreported_ids: RefCell::default(),
             reports: RefCell::default(),
@@ -183,10 +188,14 @@ impl Session {
 
     async fn run_polls(self: Rc<Self>, client: Client) {
         while !self.watched_ids.borrow().is_empty() {
+            let sent_at = client.get_runtime().get_monotonic_time();
             let Some(reply) = self.send_poll(&client, Some(self.received.get())).await else {
                 client.get_runtime().sleep_with_jitter(MAX_RETRY_DELAY).await;
                 continue;
             };
+            if self.contact.lock().record_reply(sent_at, client.get_runtime().get_monotonic_time()) {
+                self.confirm_delegations(&client);
+            }
             for recall in reply.recalls {
                 if recall.sequence > self.received.get() {
                     self.received.set(recall.sequence);
@@ -196,6 +205,17 @@ impl Session {
         }
         self.is_polling.set(false);
         self.send_reports(&client).await;
+    }
+
+    /// Stores and self-granted locks need no call, so only this tells them of an eviction.
+    fn confirm_delegations(&self, client: &Client) {
+        let watched_ids = self.watched_ids.borrow().clone();
+        for buffer in watched_ids.into_iter().filter_map(|id| client.shared.open_files.get_buffer(id)) {
+            let is_used = buffer.get_epoch().is_some() && (buffer.may_have_stores() || buffer.has_granted_locks());
+            if is_used && buffer.get_delegation_end() <= buffer.get_time() {
+                drop(buffer.start_confirmation());
+            }
+        }
     }
 
     async fn call_leader(

@@ -8,7 +8,7 @@ use bytes::Bytes;
 use pandofs_chunks::SharedEditor;
 use parking_lot::Mutex;
 
-use super::state::{EditKind, EditStamp, FileState, HandleId, Level};
+use super::state::{Contact, EditKind, EditStamp, FileState, HandleId, Level, Linkage};
 use crate::Attributes;
 use crate::file_clock::FileClock;
 
@@ -50,11 +50,19 @@ pub(super) struct SharedBuffer {
     pub counter: Arc<EditCounter>,
     /// The monotonic time until which the attributes in `state` are current.
     pub lease_end: Mutex<Duration>,
+    /// That of the file's home shard.
+    pub contact: Arc<Mutex<Contact>>,
     /// The size beyond which an edit asks for the limit of the quotas.
     pub unchecked_size: AtomicU64,
 }
 
 impl SharedBuffer {
+    /// Whether `state` allows a call that needs `level`, under no delegation that can have ended by `now`.
+    pub fn can_serve(&self, state: &FileState, level: Level, now: Duration) -> bool {
+        let needs_delegation = level >= Level::Write && state.get_linkage() != Linkage::Private;
+        state.can_serve(level) && (!needs_delegation || now < state.access.get_delegation_end(*self.contact.lock()))
+    }
+
     pub fn get_attributes(&self) -> Attributes {
         self.state.lock().get_attributes(self.content.get_sizes())
     }
@@ -78,12 +86,11 @@ impl SharedFile {
             .then(|| (state.get_attributes(self.buffer.content.get_sizes()), lease))
     }
 
-    pub fn try_read(&self, offset: u64, length: usize, fills_pages: bool, _now: Duration) -> Option<Bytes> {
+    pub fn try_read(&self, offset: u64, length: usize, fills_pages: bool, now: Duration) -> Option<Bytes> {
         let state = self.buffer.state.lock();
         let level = if fills_pages { state.get_page_level() } else { Level::None };
-        let is_idle = level == Level::Map && state.access.needs_confirmation();
         let is_ready =
-            self.is_readable && state.can_serve(level) && !is_idle && !state.handles.is_outdated(self.handle);
+            self.is_readable && self.buffer.can_serve(&state, level, now) && !state.handles.is_outdated(self.handle);
         is_ready.then(|| self.buffer.content.try_read(offset, length))?
     }
 
@@ -96,7 +103,7 @@ impl SharedFile {
         let is_paused = self.buffer.counter.pause_count.load(Ordering::SeqCst) > 0;
         let user = state
             .find_continued_writer(self.handle)
-            .filter(|_| !is_paused && state.can_serve(level.max(Level::Write)))?;
+            .filter(|_| !is_paused && self.buffer.can_serve(&state, level.max(Level::Write), now))?;
         let (kind, offset) = (EditKind::for_write(offset, data), self.buffer.content.try_write(offset, data)?);
         state.record_edit(Some(self.handle), &user, kind, false, self.buffer.counter.create_stamp(now));
         Some(offset)

@@ -13,13 +13,16 @@ use pandofs_transport::ShardId;
 use tokio::sync::{Notify, oneshot};
 
 use super::buffer::Buffer;
+use super::jobs::Jobs;
+use super::lock_guards::LockingHandle;
 use super::session::Session;
 use super::shared_file::EditCounter;
+use super::state::{HandleId, Job};
 use super::{ClientTimeouts, SessionLookup};
 use crate::DEFAULT_CALL_TIMEOUT;
 use crate::file_clock::FileClock;
 use crate::hints::InodeCache;
-use crate::{Client, Inode, LeaseKey, ThreadId, VersionId, get_inode_key};
+use crate::{Client, Error, Inode, LeaseKey, ThreadId, VersionId, get_inode_key};
 
 const CLOSED_VERSION_GENERATION_SIZE: usize = 256;
 
@@ -51,11 +54,17 @@ pub(crate) struct OpenFiles {
     pub(super) commits_changed: Notify,
     /// Set while the work of [`Client::run_as_truncation`](crate::Client::run_as_truncation) is being polled.
     pub(crate) is_in_truncation: Cell<bool>,
-    pub(super) is_store_commit_scheduled: Cell<bool>,
+    /// Includes all handles that have locks.
+    pub(super) locking_handles: RefCell<BTreeMap<HandleId, LockingHandle>>,
+    /// The open handles whose locks are lost, with the jobs that have used them.
+    pub(super) lost_locks: RefCell<BTreeMap<HandleId, Jobs>>,
+    /// The error for each job that has not been told that its edits of a buffer were dropped.
+    pub(super) unreported_drops: RefCell<BTreeMap<(Job, BufferId), Error>>,
     /// Set once any handle has had a page cache.
     pub(super) uses_page_caches: Cell<bool>,
     pub(super) is_same_process: OnceCell<ProcessComparison>,
     pub(super) find_session: OnceCell<SessionLookup>,
+    pub(super) find_job_session: OnceCell<SessionLookup>,
     pub(super) description: RefCell<String>,
     pub(super) sessions: RefCell<BTreeMap<ShardId, Rc<Session>>>,
 }
@@ -80,7 +89,10 @@ impl OpenFiles {
             last_awaited_number: Cell::new(0),
             commits_changed: Notify::new(),
             is_in_truncation: Cell::new(false),
-            is_store_commit_scheduled: Cell::new(false),
+            locking_handles: RefCell::default(),
+            lost_locks: RefCell::default(),
+            unreported_drops: RefCell::default(),
+            find_job_session: OnceCell::new(),
             uses_page_caches: Cell::new(false),
             is_same_process: OnceCell::new(),
             find_session: OnceCell::new(),
@@ -96,7 +108,7 @@ impl OpenFiles {
     }
 
     pub fn is_open(&self, inode: Inode) -> bool {
-        self.list_buffers(inode).iter().any(|buffer| !buffer.lock_state().handles.is_empty())
+        self.list_buffers(inode).iter().any(|buffer| buffer.is_open())
     }
 
     pub fn has_writers(&self, inode: Inode) -> bool {

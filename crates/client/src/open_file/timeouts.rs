@@ -7,8 +7,6 @@ use std::time::Duration;
 pub struct ClientTimeouts {
     /// An edit is committed after this time at the latest, if the site is available.
     pub commit_delay: Duration,
-    /// The stores to mappings are committed this long after the release of a lock that the client has granted itself.
-    pub store_commit_delay: Duration,
     /// A file is stalled if its upload or its commit takes longer.
     pub stall: Duration,
     /// A call fails if the queue for a delegation has not advanced for this long. The default exceeds each lease.
@@ -33,7 +31,6 @@ impl Default for ClientTimeouts {
     fn default() -> Self {
         Self {
             commit_delay: Duration::from_secs(5),
-            store_commit_delay: Duration::from_millis(500),
             stall: Duration::from_secs(2),
             queue: Duration::from_secs(30),
             grant_use: Duration::from_millis(50),
@@ -52,7 +49,6 @@ impl ClientTimeouts {
     pub fn scale_each(self, mut scale: impl FnMut(Duration) -> Duration) -> Self {
         Self {
             commit_delay: scale(self.commit_delay),
-            store_commit_delay: scale(self.store_commit_delay),
             stall: scale(self.stall),
             queue: scale(self.queue),
             grant_use: scale(self.grant_use),

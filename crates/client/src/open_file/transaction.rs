@@ -10,13 +10,16 @@ use futures_util::FutureExt;
 use futures_util::future::join_all;
 use pandofs_chunks::Manifest;
 use pandofs_protocol::{
-    CommitResult, CommitTarget, Disposition, Epoch, FileCommit, FileReference, NewContent, NewVersion, Refusal,
+    Call, CommitFiles, CommitResult, CommitTarget, Disposition, Epoch, FileCommit, FileReference, NewContent,
+    NewVersion, Refusal, Reply,
 };
 use pandofs_runtime::probe;
 
+use super::LockGuard;
 use super::buffer::{Activity, Buffer};
 use super::state::{AccessEvent, EditBatch, Failure, FileState, Level, Linkage};
 use crate::error::expect_reply;
+use crate::rpc::connection::PendingCall;
 use crate::{Attributes, Client, Error, NamespaceError, TimeUpdate};
 
 /// A buffer whose chunks are durable, and its part of the call.
@@ -32,6 +35,9 @@ type Slot = RefCell<Option<Rc<()>>>;
 impl Client {
     /// Takes the edits of `buffers` before it returns. Each must have a delegation, and no running commit.
     pub(super) fn start_transaction(&self, buffers: Vec<Rc<Buffer>>, slot: Option<Rc<()>>) {
+        if buffers.iter().any(|buffer| buffer.reject_unguarded_edits()) {
+            return;
+        }
         probe!("client.files_committed_together" if buffers.len() > 1);
         let (client, slot) = (self.clone(), RefCell::new(slot));
         let mut task = Box::pin(async move {
@@ -132,8 +138,16 @@ impl Client {
     /// Repeats the call, with its request id, until its outcome is known or no longer recorded.
     async fn resolve_commit(&self, members: &[Member]) -> Result<CommitResult, Error> {
         let mut call = self.create_commit_call(members.iter().map(|member| member.commit.clone()).collect());
+        let guard = LockGuard::for_commit(self, members.iter().map(|member| member.buffer.clone()).collect());
         loop {
-            match self.shared.connection.send_call(&mut call).await {
+            let result = match guard.check_not_lost() {
+                Ok(()) => guard.send_call(&mut call).await,
+                Err(_) if call.may_have_executed() => Box::pin(self.find_commit_outcome(&mut call, members)).await,
+                Err(_) => return Ok(CommitResult::Refused(Vec::new())),
+            };
+            match result {
+                Err(Error::Namespace(NamespaceError::LocksLost))
+                    if !call.may_have_executed() && guard.check_not_lost().is_err() => {}
                 // Repeating the edits could duplicate appends, and omitting them could leave a gap.
                 Err(error @ Error::OutcomeUnknown { .. }) if call.has_expired => {
                     members.iter().for_each(|member| member.buffer.fence_handles(Error::Fenced));
@@ -153,6 +167,25 @@ impl Client {
             }
             self.get_runtime().sleep(self.get_timeouts().retry_delay).await;
         }
+    }
+
+    /// Repeats the request id of `call` with a commit that has no effect. So the reply is that of an earlier attempt, or a refusal.
+    async fn find_commit_outcome(&self, call: &mut PendingCall, members: &[Member]) -> Result<Reply, Error> {
+        let create_commit = |member: &Member| FileCommit {
+            file: member.commit.file,
+            epoch: Epoch(0),
+            version: None,
+            disposition: Disposition::Keep,
+            locks: None,
+        };
+        let files = members.iter().map(create_commit).collect();
+        call.replace_call(Call::CommitFiles(CommitFiles { ticket: self.shared.open_files.allocate_ticket(), files }));
+        Ok(match expect_reply!(self.shared.connection.send_call(call).await?, Commits)? {
+            CommitResult::Committed(files) if files.iter().any(Option::is_some) => {
+                Reply::Commits(CommitResult::Committed(files))
+            }
+            _ => Reply::Commits(CommitResult::Refused(Vec::new())),
+        })
     }
 }
 
@@ -265,7 +298,9 @@ impl Buffer {
     fn create_member(self: &Rc<Self>, epoch: Epoch, flush: Option<(EditBatch, Manifest)>) -> Member {
         let disposition = self.choose_disposition();
         let version = flush.as_ref().map(|(batch, manifest)| self.describe_version(batch, manifest));
-        let locks = (disposition == Disposition::Return).then(|| self.describe_granted_locks()).flatten();
+        let stores_locks =
+            disposition == Disposition::Return || self.has_activity(|each| each == Activity::LockStorage);
+        let locks = stores_locks.then(|| self.describe_granted_locks()).flatten();
         let base = Some(self.lock_state().get_base_version());
         let commit =
             FileCommit { file: FileReference { base, ..self.get_reference() }, epoch, version, disposition, locks };
@@ -276,7 +311,7 @@ impl Buffer {
     fn choose_disposition(&self) -> Disposition {
         let has_activity = |expected| self.has_activity(|activity| activity == expected);
         let has_waiter = has_activity(Activity::Waiter(Level::Write)) || has_activity(Activity::Waiter(Level::Map));
-        let (has_locks, state) = (self.has_granted_locks(), self.lock_state());
+        let (has_locks, may_have_stores, state) = (self.has_granted_locks(), self.may_have_stores(), self.lock_state());
         let can_have_pages = self.has_cache() && state.handles.has_reader();
         let is_closed = state.handles.count_writers() <= usize::from(has_activity(Activity::Close));
         if state.check_not_fenced().is_err() {
@@ -289,7 +324,8 @@ impl Buffer {
             Disposition::Keep
         } else if !can_have_pages && !(has_activity(Activity::Close) && (self.expects_edit(&state) || has_locks)) {
             Disposition::Return
-        } else if has_locks {
+        } else if has_locks || may_have_stores {
+            // The handle can have further descriptors or a mapping, and these use the delegation without a call.
             Disposition::Keep
         } else {
             Disposition::Idle
@@ -347,6 +383,7 @@ impl Buffer {
         self.is_committing.set(false);
         self.handle_access_event(AccessEvent::CommitResolved { is_applied: false });
         self.get_table().commits_changed.notify_waiters();
+        self.reject_unguarded_edits();
         self.schedule_idle_return();
     }
 }

@@ -33,8 +33,10 @@ pub(crate) struct Barrier {
 }
 
 enum Goal {
-    /// A change by this user follows. A removal has no user: it can free space, and so waits for no stalled file.
+    /// A change by this user follows. Without one, it waits for no stalled file.
     Change(Option<u32>),
+    /// A removal by this user follows. It can free space, and so waits for a stalled file only after an outage.
+    Removal(u32),
     AllFiles,
     Save(Rc<Buffer>),
     /// A recall, which no other stalled file delays.
@@ -48,6 +50,10 @@ impl Barrier {
 
     pub(crate) fn for_change(uid: Option<u32>) -> Self {
         Self::new(Goal::Change(uid))
+    }
+
+    pub(crate) fn for_removal(uid: u32) -> Self {
+        Self::new(Goal::Removal(uid))
     }
 
     pub(super) fn for_save(buffer: &Rc<Buffer>) -> Self {
@@ -70,7 +76,7 @@ impl Barrier {
     fn get_target(&self) -> Option<&Rc<Buffer>> {
         match &self.goal {
             Goal::Save(buffer) | Goal::Recall(buffer, _) => Some(buffer),
-            Goal::Change(_) | Goal::AllFiles => None,
+            Goal::Change(_) | Goal::Removal(_) | Goal::AllFiles => None,
         }
     }
 
@@ -88,7 +94,12 @@ impl Barrier {
         }
         let is_recalled = |file| matches!(self.goal, Goal::Recall(..)) && self.is_target(file);
         let is_required = |file: &&DirtyFile| match self.goal {
-            Goal::Change(uid) => file.first_number <= last_number && uid.is_some_and(|uid| file.delays_user(uid)),
+            Goal::Change(uid) => file.first_number <= last_number && uid.is_some_and(|uid| file.delays_change(uid)),
+            Goal::Removal(uid) => {
+                file.first_number <= last_number
+                    && file.error.is_some_and(Error::is_transient)
+                    && file.delays_change(uid)
+            }
             Goal::AllFiles => file.first_number <= last_number,
             Goal::Save(_) => self.is_target(file) || target.is_some_and(|target| file.blocks(target)),
             Goal::Recall(..) => self.is_target(file),
@@ -117,10 +128,19 @@ struct DirtyFile {
     last_number: u64,
     writer_uid: u32,
     is_stalled: bool,
+    /// That of the last attempt to save them.
+    error: Option<Error>,
+    /// Whether they are kept after an error that can last for any time. They then delay only their own jobs.
+    is_limited_to_jobs: bool,
+    /// Whether that exempts the job of the caller.
+    is_caller_exempt: bool,
 }
 
 impl DirtyFile {
-    fn new(buffer: Rc<Buffer>) -> Option<Self> {
+    fn new(buffer: Rc<Buffer>, caller: &Client) -> Option<Self> {
+        let error = buffer.lock_state().find_error_since(0);
+        let is_limited_to_jobs = error.is_some_and(|error| !error.is_transient()) && buffer.has_kept_edits();
+        let is_caller_exempt = is_limited_to_jobs && !buffer.list_uninformed_jobs().contains(&caller.find_job());
         let state = buffer.lock_state();
         let (first, last) = (state.iter_batches().next()?, state.get_last_batch()?);
         Some(Self {
@@ -129,6 +149,9 @@ impl DirtyFile {
             last_number: last.last_number,
             writer_uid: last.writer.uid,
             is_stalled: state.is_stalled(),
+            error,
+            is_limited_to_jobs,
+            is_caller_exempt,
         })
     }
 
@@ -139,8 +162,19 @@ impl DirtyFile {
             .any(|batch| batch.uids.contains(&uid) && !batch.uninformed_handles.is_empty())
     }
 
+    fn delays_change(&self, uid: u32) -> bool {
+        !self.is_caller_exempt && self.delays_user(uid)
+    }
+
     fn blocks(&self, other: &Self) -> bool {
-        self.first_number < other.last_number && self.delays_user(other.writer_uid)
+        // A truncation to zero can free the space that the kept edits need.
+        let is_exempt = || {
+            other.buffer.editor.get_size() == 0
+                || self.buffer.list_uninformed_jobs().is_disjoint(&other.buffer.list_uninformed_jobs())
+        };
+        self.first_number < other.last_number
+            && self.delays_user(other.writer_uid)
+            && !(self.is_limited_to_jobs && is_exempt())
     }
 }
 
@@ -292,8 +326,9 @@ impl Client {
     fn list_dirty_files(&self) -> Vec<DirtyFile> {
         let table = &self.shared.open_files;
         let buffers = table.list_members(&table.dirty_ids, |buffer| buffer.lock_state().is_dirty());
-        let mut files =
-            Vec::from_iter(buffers.into_iter().filter(|buffer| buffer.is_savable()).filter_map(DirtyFile::new));
+        let mut files = Vec::from_iter(
+            buffers.into_iter().filter(|buffer| buffer.is_savable()).filter_map(|buffer| DirtyFile::new(buffer, self)),
+        );
         files.sort_by_key(|file| file.first_number);
         files
     }
@@ -312,22 +347,6 @@ impl Client {
         // The pages of an evicted buffer are dropped in the background.
         mapped.retain(|buffer| buffer.get_level() == Level::Map || buffer.may_have_stores());
         mapped
-    }
-
-    /// Bounds the time in which an eviction can undo the stores that were made under a released lock.
-    pub(super) fn schedule_store_commit(&self) {
-        let has_stores = self.list_mapped_buffers().iter().any(|buffer| buffer.may_have_stores());
-        if !has_stores || self.shared.open_files.is_store_commit_scheduled.replace(true) {
-            return;
-        }
-        let client = self.with_thread(ThreadId::UNKNOWN);
-        self.get_runtime().spawn(async move {
-            client.get_runtime().sleep(client.get_timeouts().store_commit_delay).await;
-            client.shared.open_files.is_store_commit_scheduled.set(false);
-            if let Err(error) = client.wait_for_barrier(Barrier::for_change(None)).await {
-                tracing::warn!(%error, "a background commit of stores failed");
-            }
-        });
     }
 
     /// A truncation that waits for data blocks the write-backs of its file, and this user can have made those stores.
@@ -383,6 +402,11 @@ impl Buffer {
             match result {
                 Ok(()) => buffer.lock_state().set_stalled(false),
                 Err(error) => buffer.record_failure(error),
+            }
+            // Another client can have removed the file.
+            if result.is_err_and(|error| !error.is_transient()) && buffer.has_kept_edits() {
+                let _ = buffer.check_location(&buffer.client).await;
+                buffer.discard_unneeded_edits();
             }
             drop(activity);
             buffer.get_table().commits_changed.notify_waiters();

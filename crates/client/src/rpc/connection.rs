@@ -77,6 +77,15 @@ impl PendingCall {
         self.request.handle_ticket = ticket;
     }
 
+    pub fn may_have_executed(&self) -> bool {
+        self.may_have_executed
+    }
+
+    /// Keeps the request id, so `call` must have the same shard. It is executed only if no earlier attempt was.
+    pub fn replace_call(&mut self, call: Call) {
+        self.request.call = call;
+    }
+
     pub fn create_timeout_error(&self, shard: ShardId) -> Error {
         match self.may_have_executed {
             true => Error::OutcomeUnknown { shard },

@@ -301,3 +301,27 @@ fn a_recall_waits_for_the_attached_cache_and_not_for_its_predecessor() {
         assert_eq!(other.read_file(b"f").await.unwrap(), "12");
     });
 }
+
+#[test]
+fn an_evicted_holder_accepts_no_edit_under_its_former_delegation() {
+    for (is_idle, pause) in [(true, Duration::ZERO), (false, 3 * SECOND)] {
+        run_test(22, async |fixture| {
+            let ((process, client), other) = (fixture.create_pausable_client(), fixture.create_client(AUSTIN));
+            client.write_file(b"f", b"000").await.unwrap();
+            let (holder, _reader) = (
+                MappedFile::open(&client, "f", OpenOptions::WRITE).await,
+                MappedFile::open(&client, "f", OpenOptions::READ).await,
+            );
+            holder.file.write_at(0, b"1").await.unwrap();
+            if is_idle { holder.file.close_descriptor(LOCK.owner).await } else { holder.file.sync().await }.unwrap();
+            process.pause();
+            fixture.sleep(pause).await;
+            let successor = open_path(&other, "f", OpenOptions::WRITE).await;
+            successor.write_at(1, b"2").await.unwrap();
+            process.resume();
+            fixture.sleep(pause).await;
+            holder.file.write_at(2, b"3").await.and(holder.file.sync().await).and(successor.close().await).unwrap();
+            assert_eq!(other.read_file(b"f").await.unwrap(), "123", "is_idle={is_idle}");
+        });
+    }
+}

@@ -1,8 +1,8 @@
-//! Each edit is committed, or is discarded with an error to its own handles.
+//! Each edit is committed, or is discarded with an error to its own handles or its job.
 
 use std::time::Duration;
 
-use pandofs_client::{Error, Inode, OpenOptions, ThreadId};
+use pandofs_client::{Error, Inode, LockOwner, OpenOptions, ThreadId};
 use pandofs_server::NodeOptions;
 use pandofs_transport::NodeId;
 
@@ -106,5 +106,23 @@ fn a_file_can_be_opened_again_after_its_commit_has_expired() {
         let reopened = open_path(&client, "log", OpenOptions::WRITE).await;
         reopened.append(b"2").await.and(reopened.close().await).unwrap();
         assert!([&b"12"[..], b"2"].contains(&&client.read_file(b"log").await.unwrap()[..]));
+    });
+}
+
+#[test]
+fn the_edits_of_a_dropped_handle_outlast_an_outage_and_precede_a_rename() {
+    run_test(5, async |fixture| {
+        let client = fixture.create_client(AUSTIN);
+        client.write_file(b"f", b"old").await.unwrap();
+        let file = client.create_and_open(Inode::ROOT, b"temporary", 0o644, OpenOptions::WRITE).await.unwrap();
+        file.write_at(0, b"new").await.unwrap();
+        run_during_outage(&fixture, async {
+            assert!(file.close_descriptor(LockOwner::Fcntl(1)).await.is_err());
+            drop(file);
+            fixture.sleep(Duration::from_secs(60)).await;
+        })
+        .await;
+        rename_path(&client, "temporary", "f").await;
+        assert_eq!(fixture.create_client(AUSTIN).read_file(b"f").await.unwrap(), "new");
     });
 }

@@ -201,6 +201,7 @@ fn only_the_writer_changes_a_fileset() {
         austin.set_policy(fileset, vec![PolicySetting::Writer(Writer::Site(AUSTIN))], None).await.unwrap();
         fixture.cluster.wait_for_replication().await;
         file.append(b"3").await.unwrap();
+        assert_eq!(munich.create_directory(Inode::ROOT, b"later", 0o777).await.map(drop), Err(NOT_WRITER));
         munich.create_directory(Inode::ROOT, b"later", 0o777).await.unwrap();
         assert_eq!(file.append(b"4").await, Err(NOT_WRITER));
         assert_eq!(file.write_at(0, b"4").await, Err(NOT_WRITER));

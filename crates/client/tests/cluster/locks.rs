@@ -9,10 +9,11 @@ use futures_util::future::{join, join_all};
 use pandofs_client::limits::MAX_LOCKS_PER_HOLDER;
 use pandofs_client::open_file::Level;
 use pandofs_client::{
-    Client, Credentials, Error, File, FileLock, Inode, LeasePolicy, LockOwner, LockRange, NamespaceError, OpenOptions,
+    Client, Credentials, DEFAULT_CALL_TIMEOUT, Error, File, FileLock, Inode, LeasePolicy, LockOwner, LockRange,
+    NamespaceError, OpenOptions,
 };
 use pandofs_protocol::LOCK_LEASE;
-use pandofs_runtime_sim::Process;
+use pandofs_runtime_sim::{Endpoint, Process};
 use pandofs_server::get_node_status;
 use pandofs_transport::{NodeId, ShardRouter};
 
@@ -172,8 +173,9 @@ fn an_evicted_client_cannot_commit() {
         assert_eq!(holder.try_lock(EXCLUSIVE).await, LOCKS_LOST);
         let reopened = open_path(&client, "f", OpenOptions::READ_WRITE).await;
         reopened.try_lock(EXCLUSIVE).await.unwrap();
-        reopened.append(b"2").await.unwrap();
+        assert_eq!(reopened.append(b"2").await, LOCKS_LOST);
         assert_eq!(holder.close().await, LOCKS_LOST);
+        reopened.append(b"2").await.unwrap();
         reopened.close().await.unwrap();
         assert_eq!(fixture.create_client(AUSTIN).read_file(b"f").await.unwrap(), "12");
     });
@@ -216,19 +218,19 @@ fn a_commit_that_names_a_released_holder_keeps_the_next_lock() {
             let writer = open_path(&client, "f", OpenOptions::WRITE).await;
             holder.try_lock(SHARED).await.unwrap();
             writer.write_at(0, b"1").await.unwrap();
-            let mut commit = pin!(holder.sync());
-            fixture.start_delayed_call(commit.as_mut()).await;
-            // A release does not wait for the commit of abandoned edits.
-            writer.abandon_edits();
-            drop(writer);
+            // A release does not wait for the commit of the edits that a failed `close` has discarded.
+            fixture.cluster.simulation.block_link(Endpoint::Clients(AUSTIN), Endpoint::Any);
+            client.set_call_timeout(Duration::from_secs(1));
+            assert!(matches!(writer.close().await, Err(Error::OutcomeUnknown { .. })));
+            client.set_call_timeout(DEFAULT_CALL_TIMEOUT);
+            fixture.cluster.simulation.heal_network();
             holder.release_owner(OWNER).await.unwrap();
             holder.try_lock(SHARED).await.unwrap();
 
             let locked_content = fixture.create_client(AUSTIN).read_file(b"f").await.unwrap();
-            let result = commit.await;
             fixture.sleep(LOCK_LEASE * 2).await;
             assert_eq!(contender.try_lock(EXCLUSIVE).await, Err(Error::Locked));
-            assert_ne!(result, LOCKS_LOST);
+            assert_eq!(holder.sync().await, Ok(()));
             assert_eq!(read_whole_file(&holder).await, locked_content);
             assert_eq!(fixture.create_client(AUSTIN).read_file(b"f").await.unwrap(), locked_content);
             refusal_count.update(|count| count + usize::from(locked_content == "0"));

@@ -18,6 +18,7 @@ mod guessed_inodes;
 mod handle_leases;
 mod lineage;
 mod locks;
+mod lost_locks;
 mod lost_replicas;
 mod mapped_page;
 mod namespace;

@@ -134,8 +134,7 @@ fn any_number_of_queued_calls_is_refused_in_time() {
                     let _first_guard = first_lock.lock().await;
                     let _second_guard = second_lock.lock().await;
                     if index.is_multiple_of(5) == starts_with_data {
-                        let _ = file.append(&CHUNKED_CONTENT).await;
-                        file.sync().await.unwrap_err();
+                        file.append(&CHUNKED_CONTENT).await.and(file.sync().await).unwrap_err();
                     } else {
                         let _ = client.lookup(directory, b"absent").await;
                         client.create_file(directory, format!("{index}").as_bytes(), 0o644, b"").await.unwrap_err();

@@ -26,7 +26,7 @@ mod files;
 mod inherited_access;
 mod merged_tree;
 mod message;
-mod move_log;
+pub(crate) mod move_log;
 mod topology;
 mod undone_moves;
 mod unions;

@@ -1,14 +1,19 @@
 //! A ring of the latest discarded moves on each shard. It keeps them reportable after collection has removed them from
 //! their records. It holds what this site's merges saw, so it can differ between sites, and can hold a move twice.
+//!
+//! The conflict copy of an evicted client is an ordinary file, so it is logged too: as a move to the name of its file.
 
-use pandofs_crdt::DiscardedMove;
+use pandofs_crdt::{DiscardedMove, Inode, Location, Timestamp};
 use pandofs_runtime::codec::encode;
-use pandofs_store::{JobAborted, JobStep, LockMode, Write};
+use pandofs_store::{Interrupt, JobAborted, JobStep, LockMode, Transaction, Write};
+use pandofs_transport::ShardId;
 
 use crate::locks::MOVE_LOG_LOCK;
 use crate::rows::{LoggedMove, RowKey, decode_stored};
 
 const RETENTION_NANOSECONDS: u64 = 7 * 24 * 3600 * 1_000_000_000;
+/// The `expires_at` of a conflict copy, which tells it from a move.
+pub(crate) const COPY_EXPIRY: u64 = u64::MAX;
 
 /// A merge calls this at most once on a shard, because it does not read its own writes.
 pub(super) async fn append_moves(step: &mut JobStep, moves: Vec<DiscardedMove>) -> Result<(), JobAborted> {
@@ -25,5 +30,22 @@ pub(super) async fn append_moves(step: &mut JobStep, moves: Vec<DiscardedMove>) 
         move_count += 1;
     }
     step.write(Write::Put { key: count_key, value: encode(&move_count) });
+    Ok(())
+}
+
+/// The new file `inode` at `outcome` has the edits that could not become a version of the file at `destination`.
+pub(crate) fn append_conflict_copy(
+    transaction: &mut Transaction,
+    shard: ShardId,
+    (inode, timestamp): (Inode, Timestamp),
+    [destination, outcome]: [Location; 2],
+) -> Result<(), Interrupt> {
+    let count_key = RowKey::LoggedMoveCount.encode();
+    let count_value = transaction.get(shard, MOVE_LOG_LOCK, LockMode::Exclusive, &count_key)?;
+    let move_count: u64 = count_value.map_or(0, |value| decode_stored(&value));
+    let discarded = DiscardedMove { inode, timestamp, destination, outcome, is_popped: false };
+    let key = RowKey::LoggedMove { slot: move_count % LoggedMove::SLOT_COUNT }.encode();
+    transaction.write(shard, Write::Put { key, value: encode(&LoggedMove { expires_at: COPY_EXPIRY, discarded }) });
+    transaction.write(shard, Write::Put { key: count_key, value: encode(&(move_count + 1)) });
     Ok(())
 }

@@ -23,6 +23,7 @@ use super::QueryResult;
 use super::ancestry::Ancestry;
 use super::directory_paths::PathResolver;
 use super::peer::{PeerRequest, RowPage};
+use crate::merge::move_log::COPY_EXPIRY;
 use crate::permissions::User;
 use crate::rows::{AccessRace, Header, LoggedMove, RowKey, decode_entry_row, decode_stored, ranges};
 use crate::service::NamespaceService;
@@ -91,7 +92,11 @@ impl PathResolver<'_> {
         } else {
             outcome
         };
-        let kind = if is_popped { ConflictKind::MoveUndone } else { ConflictKind::RenameLost };
+        let kind = match is_popped {
+            true => ConflictKind::MoveUndone,
+            false if expires_at == Some(COPY_EXPIRY) => ConflictKind::ConcurrentWrite,
+            false => ConflictKind::RenameLost,
+        };
         Some(Candidate {
             kind,
             inode,

@@ -150,19 +150,12 @@ impl Vfs {
         handle.check_stores()
     }
 
-    /// The `close` of a killed process is answered without its outcome.
-    pub fn record_killed_close(&self, id: HandleId) {
-        if let Some(handle) = self.get_handle(id).ok().filter(|_| id.is_writable()) {
-            handle.file.abandon_edits();
-        }
-    }
-
     /// Releases the locks of the open file description, and saves what was stored through a mapping after `close`. The handle
     /// stays listed until then, so that an unmount waits for it.
     pub async fn release_file(&self, id: HandleId) -> Result<(), Error> {
         let handle = self.get_handle(id)?;
         handle.is_released.set(true);
-        let result = handle.file.release_handle().await;
+        let result = handle.file.release_in_background().await;
         self.handles.borrow_mut().remove(&id);
         handle.node.finish_release(&handle);
         Ok(result?)

@@ -2,8 +2,28 @@
 
 use std::time::Duration;
 
-use pandofs_protocol::timing::FILE_POLL_TIME;
+use pandofs_protocol::timing::{FILE_POLL_TIME, WRITE_LEASE};
 use pandofs_protocol::{AccessLevel, Delegation, Disposition, Epoch, Sequence};
+
+/// For how long after a request a client relies on the lease that it has renewed. The rest of each lease is for the drift of
+/// the clocks, and for the changes that are on their way.
+pub(crate) const TRUSTED_LEASE: Duration = WRITE_LEASE.saturating_sub(FILE_POLL_TIME);
+
+/// The latest interval in which the leaders of a shard cannot have found this client silent for a lease.
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct Contact {
+    start: Duration,
+    end: Duration,
+}
+
+impl Contact {
+    /// A leader has answered a poll from `sent_at`. Returns whether it can have evicted this client before.
+    pub fn record_reply(&mut self, sent_at: Duration, now: Duration) -> bool {
+        let is_broken = now >= self.end;
+        *self = Self { start: if is_broken { now } else { self.start }, end: sent_at + TRUSTED_LEASE };
+        is_broken
+    }
+}
 
 /// What a client may do with a file. Each level includes the earlier ones.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -130,6 +150,18 @@ impl Access {
         self.delegation.is_some_and(|held| held.confirmed_at.is_none()) && !self.is_returning()
     }
 
+    /// Whether the running commit can let the leader evict the buffer after a short silence.
+    pub fn is_becoming_idle(&self) -> bool {
+        self.sent_disposition == Some(Disposition::Idle)
+    }
+
+    /// The monotonic time before which the leader cannot have evicted the buffer. An eviction is never reported.
+    pub fn get_delegation_end(&self, contact: Contact) -> Duration {
+        let confirmed_at = self.delegation.and_then(|held| held.confirmed_at).filter(|_| !self.is_becoming_idle());
+        let end = confirmed_at.map_or(Duration::ZERO, |time| time + TRUSTED_LEASE);
+        if contact.start < end { end.max(contact.end) } else { end }
+    }
+
     /// Whether no other client gets a lock for as long as the delegation lasts.
     pub fn may_grant_locks(&self) -> bool {
         self.delegation.is_some_and(|held| held.granted.may_grant_locks)
@@ -189,6 +221,16 @@ mod tests {
             apply_events(&[grant, sent, applied, create_grant(AccessLevel::Map, 2, Some(7))]).get_level(),
             Level::None
         );
+    }
+
+    #[test]
+    fn only_uninterrupted_polls_extend_a_delegation() {
+        let (access, mut contact) = (apply_events(&[create_grant(AccessLevel::Write, 1, Some(7))]), Contact::default());
+        let mut poll = |sent_at, now| {
+            contact.record_reply(Duration::from_secs(sent_at), Duration::from_secs(now));
+            (access.get_delegation_end(contact) - TRUSTED_LEASE).as_secs()
+        };
+        assert_eq!([poll(1, 3), poll(3, 5), poll(5, 20), poll(20, 22)], [1, 3, 0, 0]);
     }
 
     #[test]

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use super::handles::HandleId;
+use super::handles::{HandleId, Job};
 use crate::{Capability, Credentials, Error, FileTime, ThreadId, TimeUpdate};
 
 /// Identifies an edit. `number` orders the edits of all files of a client.
@@ -40,6 +40,10 @@ pub(crate) struct EditBatch {
     pub uids: BTreeSet<u32>,
     /// The handles that have made an edit, and have not been told since that it cannot be saved.
     pub uninformed_handles: BTreeSet<HandleId>,
+    /// Those that have used a handle that has made an edit.
+    pub jobs: BTreeSet<Job>,
+    /// One of `jobs` has lost a lock, so the edits must not become a version of the file.
+    pub is_unguarded: bool,
 }
 
 impl EditBatch {
@@ -60,6 +64,8 @@ impl EditBatch {
             last_truncation: None,
             uids,
             uninformed_handles: BTreeSet::new(),
+            jobs: BTreeSet::new(),
+            is_unguarded: false,
         }
     }
 
@@ -85,6 +91,8 @@ impl EditBatch {
             is_rewrite: self.is_rewrite || later.is_rewrite,
             uids: &self.uids | &later.uids,
             uninformed_handles: &self.uninformed_handles | &later.uninformed_handles,
+            jobs: &self.jobs | &later.jobs,
+            is_unguarded: self.is_unguarded || later.is_unguarded,
             ..later
         }
     }

@@ -5,13 +5,23 @@
 //! - A save supersedes only a version that its handle was opened on, or has read under a lock.
 //! - An edit applies to the version to which its offsets refer. That is the handle's *former* version, until it uses the new one.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use super::APPEND;
 use crate::{AccessMask, VersionId};
 
 pub(crate) type HandleId = u64;
+
+/// Bounds the memory of a handle that short jobs inherit. It keeps its opener and the latest ones.
+const MAX_JOB_COUNT: usize = 64;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Job {
+    Session(u32),
+    /// All threads of this user whose session is unknown.
+    User(u32),
+}
 
 /// What an edit through a handle does to the version that the file shows.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -48,8 +58,6 @@ pub(crate) enum HandleEvent {
     Edited {
         has_lock: bool,
     },
-    /// A `close` has not saved the edits up to this number.
-    Abandoned(u64),
 }
 
 /// A version that a buffer leaves or moves to.
@@ -76,13 +84,14 @@ struct Handle {
     is_append_only: bool,
     uses_pages: bool,
     is_opening: bool,
-    /// It had no lock at its last edit. Its output can be unfinished, so no other handle moves the buffer.
+    /// It had no lock at its last edit. Its output can be unfinished, so no lock of another handle moves the buffer.
     is_last_edit_unlocked: bool,
     /// Set if the handle is *outdated*: the size of the version that it has not read.
     unread_size: Option<u64>,
     /// Set from a move until the next use.
     former: Option<FormerView>,
-    abandoned_number: Option<u64>,
+    /// Those that have used the handle, from its opener.
+    jobs: Vec<Job>,
 }
 
 impl Handle {
@@ -116,7 +125,7 @@ impl Handles {
             is_last_edit_unlocked: false,
             unread_size: None,
             former: None,
-            abandoned_number: None,
+            jobs: Vec::new(),
         };
         self.handles.insert(id, handle);
     }
@@ -138,10 +147,7 @@ impl Handles {
             HandleEvent::EndedOpeningEdit => handle.is_opening = false,
             HandleEvent::Used => handle.former = None,
             HandleEvent::ReadUnderLock => (handle.unread_size, handle.former) = (None, None),
-            HandleEvent::Edited { has_lock } => {
-                (handle.is_last_edit_unlocked, handle.abandoned_number, handle.former) = (!has_lock, None, None)
-            }
-            HandleEvent::Abandoned(number) => handle.abandoned_number = handle.abandoned_number.max(Some(number)),
+            HandleEvent::Edited { has_lock } => (handle.is_last_edit_unlocked, handle.former) = (!has_lock, None),
         }
     }
 
@@ -175,7 +181,7 @@ impl Handles {
 
     /// Whether only read-only handles are known to have used the pages of the base.
     pub fn do_editors_read_former_versions(&self) -> bool {
-        self.handles.iter().all(|(&id, handle)| !handle.is_mappable || self.find_readable_former_version(id).is_some())
+        self.handles.values().all(|handle| !handle.is_mappable || handle.former.is_some() && !handle.uses_pages)
     }
 
     /// A commit has left its base as a concurrent version, which has the bytes that the outdated handles have not read.
@@ -206,7 +212,7 @@ impl Handles {
             _ if handle.access == AccessMask::EXECUTE => false,
             _ if !handle.is_writable() || handle.is_append_only => true,
             Mover::Reader => false,
-            Mover::ReadOnlyHandle => !handle.is_last_edit_unlocked && !handle.uses_pages,
+            Mover::ReadOnlyHandle => !handle.uses_pages,
             Mover::FirstLock(locker) => id == locker || !handle.is_last_edit_unlocked,
         })
     }
@@ -234,15 +240,25 @@ impl Handles {
 
     /// Whether a further edit without a lock would change nothing here.
     pub fn is_plain_writer(&self, id: HandleId) -> bool {
-        self.handles.get(&id).is_some_and(|handle| {
-            handle.is_last_edit_unlocked && !handle.is_outdated() && handle.abandoned_number.is_none()
-        })
+        self.handles.get(&id).is_some_and(|handle| handle.is_last_edit_unlocked && !handle.is_outdated())
     }
 
-    /// Whether no writer expects the edits to be saved, of which `last_number` is the last.
-    pub fn have_abandoned(&self, last_number: u64) -> bool {
-        self.iter_writers().all(|handle| handle.abandoned_number.is_some())
-            && self.iter_writers().any(|handle| handle.abandoned_number == Some(last_number))
+    pub fn add_job(&mut self, id: HandleId, job: Job) {
+        if let Some(handle) = self.handles.get_mut(&id).filter(|handle| !handle.jobs.contains(&job)) {
+            if handle.jobs.len() == MAX_JOB_COUNT {
+                handle.jobs.remove(1);
+            }
+            handle.jobs.push(job);
+        }
+    }
+
+    pub fn list_jobs(&self, id: HandleId) -> BTreeSet<Job> {
+        self.handles.get(&id).iter().flat_map(|handle| &handle.jobs).copied().collect()
+    }
+
+    /// The jobs that can have stored to a mapping.
+    pub fn list_mapping_jobs(&self) -> BTreeSet<Job> {
+        self.handles.values().filter(|handle| handle.is_mappable).flat_map(|handle| &handle.jobs).copied().collect()
     }
 
     pub fn is_empty(&self) -> bool {

@@ -4,15 +4,16 @@ mod access;
 mod edits;
 mod handles;
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 use std::time::Duration;
 
 use pandofs_protocol::mode_bits::{SET_GID, SET_UID};
 
 pub use self::access::Level;
-pub(super) use self::access::{Access, AccessEvent};
+pub(super) use self::access::{Access, AccessEvent, Contact, TRUSTED_LEASE};
 pub(super) use self::edits::{EditBatch, EditStamp, Failure, keeps_set_id_bits};
-pub(super) use self::handles::{EditVerdict, HandleEvent, HandleId, Handles, MovedVersion, Mover};
+pub(super) use self::handles::{EditVerdict, HandleEvent, HandleId, Handles, Job, MovedVersion, Mover};
 use crate::{AccessMask, Attributes, ChangeToken, Credentials, Error, FileTime, ThreadId, TimeUpdate, VersionId};
 
 /// The range of the bytes that an append replaces. See [`File::start_edit`](crate::File::start_edit).
@@ -280,6 +281,27 @@ impl FileState {
         self.sent_edits.iter().chain(&self.new_edits)
     }
 
+    /// The edits of the running commit.
+    pub fn get_sent_batch(&self) -> Option<&EditBatch> {
+        self.sent_edits.as_ref()
+    }
+
+    /// `job` has used the handle `id`.
+    pub fn add_job(&mut self, id: HandleId, job: Job) {
+        self.handles.add_job(id, job);
+        self.new_edits
+            .iter_mut()
+            .filter(|batch| batch.uninformed_handles.contains(&id))
+            .for_each(|batch| batch.jobs.extend([job]));
+    }
+
+    /// `jobs` have lost a lock.
+    pub fn mark_unguarded_edits(&mut self, jobs: &BTreeSet<Job>) {
+        for batch in self.sent_edits.iter_mut().chain(&mut self.new_edits) {
+            batch.is_unguarded |= !batch.jobs.is_disjoint(jobs);
+        }
+    }
+
     pub fn get_last_batch(&self) -> Option<&EditBatch> {
         self.iter_batches().next_back()
     }
@@ -312,7 +334,13 @@ impl FileState {
             .new_edits
             .get_or_insert_with(|| EditBatch::new(stamp, user.clone(), self.handles.iter_uids().collect()));
         batch.add_writer(user, kind == EditKind::WriteBack);
-        batch.uninformed_handles.extend(handle);
+        if let Some(id) = handle.filter(|&id| batch.uninformed_handles.insert(id)) {
+            batch.jobs.extend(self.handles.list_jobs(id));
+        }
+        // A write-back names any mapped handle.
+        if kind == EditKind::WriteBack {
+            batch.jobs.extend(self.handles.list_mapping_jobs());
+        }
         (batch.last_number, batch.ctime) = (stamp.number, stamp.time.max(last_ctime.add_nanoseconds(1)));
         batch.last_truncation = None;
         batch.keeps_base |= keeps_base || self.keeps_next_base;

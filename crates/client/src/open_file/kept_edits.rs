@@ -1,0 +1,96 @@
+//! What becomes of the edits that outlive the last writable handle, and of the jobs whose edits are dropped.
+//!
+//! Nobody sees the error of an exit, a `munmap` or a shell's redirection. So edits are *kept*, with their delegation, and the
+//! write order treats them like any others. They are dropped only if their handles have reported an error, if the file is
+//! removed or fenced, or if they cannot be saved and block another client. An *unreported* drop fails the next change of each
+//! job that has made them.
+
+use std::rc::Rc;
+
+use super::buffer::{Activity, Buffer};
+use super::jobs::Jobs;
+use super::state::Linkage;
+use crate::{Client, Error};
+
+impl Buffer {
+    pub fn has_kept_edits(&self) -> bool {
+        let state = self.lock_state();
+        state.is_savable() && state.handles.count_writers() == 0
+    }
+
+    /// Discards the kept edits if no program relies on them.
+    pub fn discard_unneeded_edits(self: &Rc<Self>) {
+        let state = self.lock_state();
+        let is_removed = state.get_linkage() != Linkage::Linked && state.find_error_since(0).is_some();
+        let is_unneeded = is_removed || state.iter_batches().all(|batch| batch.uninformed_handles.is_empty());
+        drop(state);
+        if is_unneeded && self.has_kept_edits() {
+            self.start_discard();
+        }
+    }
+
+    /// A recall has failed with `error`. Kept edits that no repetition can save must not block the other writers of the site.
+    pub fn discard_blocking_edits(self: &Rc<Self>, error: Error) {
+        if self.has_kept_edits() && !error.is_transient() {
+            self.record_dropped_edits(self.list_uninformed_jobs(), error);
+            self.start_discard();
+        }
+    }
+
+    /// The jobs that take savable edits of this buffer for accepted.
+    pub fn list_uninformed_jobs(&self) -> Jobs {
+        let state = self.lock_state();
+        let batches = state.iter_batches().filter(|batch| state.is_savable() && !batch.uninformed_handles.is_empty());
+        batches.flat_map(|batch| &batch.jobs).copied().collect()
+    }
+
+    pub fn record_dropped_edits(&self, jobs: Jobs, error: Error) {
+        self.get_table().unreported_drops.borrow_mut().extend(jobs.into_iter().map(|job| ((job, self.id), error)));
+    }
+
+    /// Returns to the base.
+    fn start_discard(self: &Rc<Self>) {
+        if !self.lock_state().start_discard() {
+            return;
+        }
+        tracing::warn!(inode = ?self.get_inode(), "discarding edits that could not be committed");
+        let (buffer, activity) = (self.clone(), self.start_activity(Activity::Other));
+        self.get_table().commits_changed.notify_waiters();
+        self.notify_waiters();
+        self.client.get_runtime().spawn(async move {
+            let _guards = (activity, buffer.suspend_and_drop_pages().await);
+            buffer.wait_until(|| !buffer.is_committing.get()).await;
+            let old_size = buffer.editor.get_size();
+            buffer.editor.discard_edits();
+            buffer.lock_state().finish_discard();
+            buffer.list_caches().iter().for_each(|cache| cache.record_replacement(old_size, buffer.editor.get_size()));
+            buffer.expire_attributes();
+            if buffer.has_edits_in_base.get() {
+                buffer.fence_handles(Error::Fenced);
+            }
+            buffer.schedule_idle_return();
+        });
+    }
+}
+
+impl Client {
+    /// Call before each change. It fails while the job has the handle of a lost lock, and once after an unreported drop.
+    pub(crate) fn check_job(&self) -> Result<(), Error> {
+        let (table, drop_result) = (&self.shared.open_files, self.report_dropped_edits());
+        if !table.lost_locks.borrow().is_empty() {
+            table.check_locks_not_lost(&[self.find_job()].into())?;
+        }
+        drop_result
+    }
+
+    pub(super) fn report_dropped_edits(&self) -> Result<(), Error> {
+        let mut drops = self.shared.open_files.unreported_drops.borrow_mut();
+        let job = (!drops.is_empty()).then(|| self.find_job());
+        drops.extract_if(.., |&(other, _), _| Some(other) == job).last().map_or(Ok(()), |(_, error)| Err(error))
+    }
+
+    /// A call on a handle of `buffer` has told the job that its edits are not saved.
+    pub(super) fn record_reported_drop(&self, buffer: &Buffer) {
+        self.shared.open_files.unreported_drops.borrow_mut().remove(&(self.find_job(), buffer.id));
+    }
+}

@@ -88,7 +88,7 @@ pub enum Error {
     InodeReused,
     #[error("the file or directory is part of a tag, which is immutable")]
     Immutable,
-    #[error("the cluster already has {} manual snapshots", crate::MAX_MANUAL_SNAPSHOT_COUNT)]
+    #[error("the user has reached the limit of manual snapshots; `pandofs snapshot delete` deletes one")]
     TooManySnapshots,
     #[error("the source and the target are in different filesets")]
     CrossesFilesets,

@@ -32,7 +32,7 @@ pub use attachment::{
     SubjectNeeds, SupersededAttachment, UnmergedOperations, find_attachment_epoch,
 };
 pub use error::StoreError;
-pub use history::catalog::SnapshotEvent;
+pub use history::catalog::{SnapshotEvent, assign_distinct_names};
 pub use history::{
     HORIZON_DELAY, RetainedHistory, RetentionOwner, RowsAsOf, SiteHistory, create_retention_write,
     decode_retention_row, get_retention_range,

@@ -4,6 +4,7 @@ mod reader;
 mod reads;
 pub(crate) mod schedule;
 pub(crate) mod space;
+mod successors;
 
 use std::time::Duration;
 
@@ -11,14 +12,16 @@ use pandofs_protocol::{
     Error, MAX_MANUAL_SNAPSHOT_COUNT, Reply, Snapshot, SnapshotCall, SnapshotDefinition, SnapshotKind, SnapshotStatus,
     find_snapshot, is_reserved_snapshot_name, validate_snapshot_name,
 };
-use pandofs_runtime::HashSet;
-use pandofs_store::{SnapshotEvent, StoreError};
+use pandofs_store::{SnapshotEvent, StoreError, assign_distinct_names};
 use pandofs_transport::{ShardId, SiteId};
 
 use crate::permissions::User;
 use crate::service::{Failure, NamespaceService};
 
 const UNDO_LIFETIME: Duration = Duration::from_secs(24 * 3600);
+
+/// The snapshots for tags that a user can have beyond all limits.
+const TAG_SNAPSHOT_COUNT: usize = 16;
 
 type SnapshotResult<T> = Result<T, Failure<StoreError>>;
 
@@ -91,13 +94,13 @@ impl NamespaceService {
         validate_snapshot_name(name)?;
         (!is_reserved_snapshot_name(name)).then_some(()).ok_or(Error::InvalidName)?;
         let (store, state, name, owner_uid) = (self.store.clone(), self.state.clone(), name.to_owned(), user.get_uid());
+        let is_for_tag = user.can_change_tags();
         let choose_event = move |snapshots: Vec<Snapshot>| {
             let snapshots = assign_distinct_names(snapshots, &state.site_names);
-            let manual_count = snapshots.iter().filter(|each| each.definition.kind == SnapshotKind::Manual).count();
             match find_snapshot(&snapshots, name.as_bytes()) {
                 _ if snapshots.iter().any(|each| each.definition.id == id) => return Ok(None),
                 Some(_) => return Err(Error::AlreadyExists),
-                None if kind == SnapshotKind::Manual && manual_count >= MAX_MANUAL_SNAPSHOT_COUNT => {
+                None if kind == SnapshotKind::Manual && !has_room(&snapshots, owner_uid, is_for_tag) => {
                     return Err(Error::TooManySnapshots);
                 }
                 None if store.shards.is_out_of_space(ShardId::TOPOLOGY) => return Err(Error::MetadataDiskFull),
@@ -155,13 +158,14 @@ impl NamespaceService {
     }
 }
 
-/// If sites have concurrently used one name, the oldest of `snapshots` keeps it, and the others get their site as a suffix.
-fn assign_distinct_names(mut snapshots: Vec<Snapshot>, site_names: &[String]) -> Vec<Snapshot> {
-    let mut names = HashSet::default();
-    for Snapshot { definition: SnapshotDefinition { name, origin, .. }, .. } in &mut snapshots {
-        while !names.insert(name.clone()) {
-            *name = format!("{name}.conflict-{}", site_names.get(origin.to_index()).map_or("", String::as_str));
-        }
-    }
-    snapshots
+/// Whether the user `uid` may take a further manual snapshot. Root has a limit of its own, and the other users share one. Each of those
+/// leaves as many free as it has, so that one cannot use them up. A tag has its snapshot only while it is created.
+fn has_room(snapshots: &[Snapshot], uid: u32, is_for_tag: bool) -> bool {
+    let definitions = snapshots.iter().map(|snapshot| &snapshot.definition);
+    let manual = definitions.filter(|each| each.kind == SnapshotKind::Manual);
+    let own_count = manual.clone().filter(|each| each.owner_uid == uid).count();
+    let shared_count = manual.filter(|each| each.owner_uid != 0).count();
+    let max_count =
+        if uid == 0 { MAX_MANUAL_SNAPSHOT_COUNT } else { MAX_MANUAL_SNAPSHOT_COUNT.saturating_sub(shared_count) };
+    own_count < if is_for_tag { MAX_MANUAL_SNAPSHOT_COUNT + TAG_SNAPSHOT_COUNT } else { max_count }
 }

@@ -5,6 +5,7 @@ use std::convert::Infallible;
 use bytes::Bytes;
 use pandofs_crdt::{Attributes, FileKind, FileRecord, Inode, Location, Ownership, Union};
 use pandofs_protocol::{AccessMask, DirectoryEntry, Error, NameHash, SourceFile, is_directory_inode};
+use pandofs_runtime::codec::decode;
 use pandofs_storage::{KeyRange, ScanLimit};
 use pandofs_store::{LockId, Row, RowsAsOf};
 
@@ -110,7 +111,12 @@ impl SnapshotReader<'_> {
         Ok(partition)
     }
 
-    fn check_access(&self, ownerships: [Ownership; 2], kind: FileKind, mask: AccessMask) -> Result<(), Error> {
+    fn check_access(
+        &self,
+        ownerships: impl IntoIterator<Item = Ownership>,
+        kind: FileKind,
+        mask: AccessMask,
+    ) -> Result<(), Error> {
         ownerships.into_iter().try_for_each(|ownership| self.user.check_access(ownership, kind, mask))
     }
 
@@ -176,7 +182,7 @@ impl SnapshotReader<'_> {
         let file = file.ok_or(Error::NotFound)?;
         let (kind, has_access) = (file.record.kind, mask != AccessMask::NONE);
         if has_access {
-            self.check_access([file.get_ownership(), self.find_latest_ownership(&file)], kind, mask)?;
+            self.check_access(self.list_ownerships(&file), kind, mask)?;
         }
         let content = if has_access || kind == FileKind::Symlink {
             file.get_version().content.data.clone()
@@ -190,11 +196,26 @@ impl SnapshotReader<'_> {
         })
     }
 
-    /// A conflict copy has its own record once it is pinned.
-    fn find_latest_ownership(&self, file: &File) -> Ownership {
-        let Ok(owner) = if file.is_copy { load_copy_owner(file.inode, &mut { self.rows }) } else { Ok(None) };
-        let value =
-            [file.inode].into_iter().chain(owner).find_map(|inode| self.rows.get_latest(&RowKey::File(inode).encode()));
-        value.map_or(file.get_ownership(), |value| decode_stored::<FileRecord>(&value).attributes.ownership.get_value())
+    /// The ownership of `file` in the snapshot, and its latest one. A conflict copy has its own record once it is pinned. After its
+    /// deletion, it has the last ownership of that, and the one of its file.
+    fn list_ownerships(&self, file: &File) -> impl Iterator<Item = Ownership> {
+        let decode_ownership = |value: Bytes| decode_stored::<FileRecord>(&value).attributes.ownership.get_value();
+        let read_latest = |inode| self.rows.get_latest(&RowKey::File(inode).encode()).map(decode_ownership);
+        let is_unpinned = file.is_copy && self.rows.get_live(&RowKey::File(file.inode).encode()).is_none();
+        let Ok(owner) = if is_unpinned { load_copy_owner(file.inode, &mut { self.rows }) } else { Ok(None) };
+        let alias = owner.and_then(|_| self.rows.get_latest(&RowKey::Alias(file.inode).encode()));
+        let last_ownership =
+            alias.and_then(|value| decode::<(Inode, Ownership)>(&value).ok()).map(|(_, ownership)| ownership);
+        [Some(file.get_ownership()), read_latest(file.inode), last_ownership, owner.and_then(read_latest)]
+            .into_iter()
+            .flatten()
+    }
+
+    /// The names that a regular file has in the snapshot, if it has been deleted since.
+    pub fn list_vacated_names(&self, attributes: &pandofs_protocol::Attributes) -> Vec<Location> {
+        let key = RowKey::File(attributes.inode).encode();
+        let is_deleted = attributes.kind == FileKind::Regular && self.rows.get_live(&key).is_none();
+        let record = is_deleted.then(|| self.rows.get(&key)).flatten().map(|value| decode_stored::<FileRecord>(&value));
+        record.into_iter().flat_map(|record| record.links).map(|link| link.location).collect()
     }
 }

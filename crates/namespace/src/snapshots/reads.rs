@@ -20,7 +20,7 @@ use crate::permissions::User;
 use crate::rows::{RowKey, TokenSecret, decode_stored};
 use crate::service::NamespaceService;
 
-const PEER_TIMEOUT: Duration = Duration::from_secs(3);
+pub(super) const PEER_TIMEOUT: Duration = Duration::from_secs(3);
 
 fn issue_token(secret: &TokenSecret, timestamp: u64, inode: Inode) -> SnapshotInode {
     let hash =
@@ -58,7 +58,7 @@ impl NamespaceService {
             .await??)
     }
 
-    fn get_site_history(&self) -> SiteHistory {
+    pub(super) fn get_site_history(&self) -> SiteHistory {
         SiteHistory::new(&self.store.router, self.store.site).with_timeout(PEER_TIMEOUT)
     }
 
@@ -168,14 +168,27 @@ impl NamespaceService {
         let timestamp = files.first().filter(|_| is_valid).ok_or(Error::InvalidArgument)?.timestamp;
         self.verify_snapshot_tokens(timestamp, files).await?;
         let read_files = |reader: SnapshotReader| {
-            let mut byte_count = 0;
-            Ok(Vec::from_iter(files.iter().map_while(|file| {
-                let result = (byte_count < BATCH_BYTES).then(|| reader.read_file(file.inode, mask))?;
-                byte_count += result.as_ref().map_or(0, |file| file.content.len() + count_xattr_bytes(&file.xattrs));
-                Some(result)
-            })))
+            let (mut byte_count, mut results, mut vacated_names) = (0, Vec::new(), Vec::new());
+            while let Some(file) = files.get(results.len()).filter(|_| byte_count < BATCH_BYTES) {
+                let result = reader.read_file(file.inode, mask);
+                if let Ok(file) = &result {
+                    byte_count += file.content.len() + count_xattr_bytes(&file.xattrs);
+                    if mask != AccessMask::NONE && !user.has_owner_rights(file.attributes.get_ownership()) {
+                        let locations = reader.list_vacated_names(&file.attributes).into_iter();
+                        vacated_names.extend(locations.map(|location| (results.len(), location)));
+                    }
+                }
+                results.push(result);
+            }
+            Ok((results, vacated_names))
         };
-        let mut results = self.read_as_of(shard, user, timestamp, read_files).await?;
+        let (mut results, vacated_names) = self.read_as_of(shard, user, timestamp, read_files).await?;
+        for (index, ownership) in self.list_successors(shard, vacated_names).await? {
+            let check_access = |mask| user.check_access(ownership, FileKind::Regular, mask);
+            if let Err(error) = check_access(AccessMask::READ).or(check_access(mask)) {
+                results[index] = Err(error);
+            }
+        }
         for file in results.iter_mut().flatten().filter(|file| file.attributes.is_split) {
             file.attributes = self.combine_former_partitions(file.attributes.inode, timestamp).await?;
         }

@@ -1,6 +1,6 @@
 //! Takes scheduled snapshots, and deletes those that have expired or fill the metadata disk. It runs on the topology leader.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::convert::Infallible;
 use std::rc::Rc;
 use std::time::Duration;
@@ -54,9 +54,15 @@ fn find_expired(snapshots: &[Snapshot], now: u64) -> Option<&SnapshotDefinition>
         let periods = scheduled.chunk_by(|left, right| left.created_at / period == right.created_at / period);
         kept_ids.extend(periods.rev().take(period_count).map(|members| members[0].id));
     }
-    let undo_count = snapshots.iter().filter(|snapshot| snapshot.definition.kind == SnapshotKind::Undo).count();
+    let mut undo_counts = BTreeMap::<u32, usize>::new();
+    for snapshot in snapshots.iter().filter(|snapshot| snapshot.definition.kind == SnapshotKind::Undo) {
+        *undo_counts.entry(snapshot.definition.owner_uid).or_default() += 1;
+    }
+    // The restorations of one user must not end the undo snapshots of the others.
+    let excess_count =
+        undo_counts.values().max().filter(|_| undo_counts.values().sum::<usize>() > MAX_UNDO_SNAPSHOT_COUNT);
     snapshots.iter().map(|snapshot| &snapshot.definition).find(|definition| match definition.kind {
-        SnapshotKind::Undo if undo_count > MAX_UNDO_SNAPSHOT_COUNT => true,
+        SnapshotKind::Undo if undo_counts.get(&definition.owner_uid) == excess_count => true,
         SnapshotKind::Manual | SnapshotKind::Undo => definition.expires_at.is_some_and(|expires_at| expires_at <= now),
         SnapshotKind::Scheduled => !kept_ids.contains(&definition.id),
         SnapshotKind::Retirement => false,

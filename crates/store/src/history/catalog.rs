@@ -94,6 +94,26 @@ pub(crate) fn end_cut_at_snapshot<'a>(
     events.into_iter().map(|(_, _, event)| event.clone()).collect()
 }
 
+/// If sites have concurrently used one name, the oldest of `snapshots` keeps it, and the others get their site as a suffix.
+pub fn assign_distinct_names(mut snapshots: Vec<Snapshot>, site_names: &[String]) -> Vec<Snapshot> {
+    let mut names = BTreeSet::new();
+    for Snapshot { definition: SnapshotDefinition { name, origin, .. }, .. } in &mut snapshots {
+        while !names.insert(name.clone()) {
+            *name = format!("{name}.conflict-{}", site_names.get(origin.to_index()).map_or("", String::as_str));
+        }
+    }
+    snapshots
+}
+
+fn encode_snapshot_key(id: u64) -> Bytes {
+    [SNAPSHOT_PREFIX, &id.to_be_bytes()].concat().into()
+}
+
+fn create_snapshot_write(snapshot: Snapshot) -> Write {
+    let key = encode_snapshot_key(snapshot.definition.id);
+    Write::Put { key, value: encode(&SnapshotRow { snapshot, extensions: Extensions::default() }) }
+}
+
 impl Shards {
     /// Oldest first, in an order that all sites share. The node must hold a replica of the topology shard.
     pub fn list_snapshots(&self) -> Vec<Snapshot> {
@@ -134,24 +154,24 @@ impl Shards {
         writes: &mut WriteBatch,
     ) -> Option<BTreeSet<u64>> {
         events.first()?;
-        let mut timestamps =
-            BTreeMap::from_iter(self.list_snapshots().iter().map(|each| (each.definition.id, each.timestamp)));
+        let snapshots = self.list_snapshots();
+        let mut timestamps = BTreeMap::from_iter(snapshots.iter().map(|each| (each.definition.id, each.timestamp)));
+        // A suffix is stored before the snapshot that has the plain name can end, so that no name passes to another state.
+        let named = assign_distinct_names(snapshots.clone(), &self.router.layout.list_site_names());
+        for (snapshot, _) in named.into_iter().zip(snapshots).filter(|(named, stored)| named != stored) {
+            writes.push(create_snapshot_write(snapshot));
+        }
         for event in events {
             let (SnapshotEvent::Create(definition)
             | SnapshotEvent::Delete(definition)
             | SnapshotEvent::Expire(definition)) = event;
-            let key = Bytes::from([SNAPSHOT_PREFIX, &definition.id.to_be_bytes()].concat());
             let mut retained = RetainedHistory::default();
             if matches!(event, SnapshotEvent::Create(_)) {
-                let snapshot = Snapshot { definition: definition.clone(), timestamp };
-                writes.push(Write::Put {
-                    key,
-                    value: encode(&SnapshotRow { snapshot, extensions: Extensions::default() }),
-                });
+                writes.push(create_snapshot_write(Snapshot { definition: definition.clone(), timestamp }));
                 retained.pins.push(timestamp);
                 timestamps.insert(definition.id, timestamp);
             } else {
-                writes.push(Write::Delete { key });
+                writes.push(Write::Delete { key: encode_snapshot_key(definition.id) });
                 timestamps.remove(&definition.id);
             }
             writes.push(create_retention_write(RetentionOwner::Snapshot(definition.id), &retained));

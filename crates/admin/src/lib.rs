@@ -9,7 +9,7 @@ mod writer;
 pub use admin_client::AdminClient;
 pub use recovery::{EarlierVersion, IncompleteFile, LostAndFound, LostFile, RecoveryError, recover_lost_files};
 pub use snapshots::{
-    ChangeKind, CopyReport, SnapshotContent, SnapshotFile, Tag, TagError, TagRecord, TreeChange, TreeFile,
-    is_valid_tag_name,
+    ChangeKind, CopyReport, CopySource, CopyTarget, ExistingNames, PathIndex, SnapshotContent, SnapshotFile, Tag,
+    TagError, TagRecord, TreeChange, TreeDiff, TreeFile, is_valid_tag_name,
 };
 pub use writer::{PolicyError, WriterChange};

@@ -2,7 +2,7 @@
 //!
 //! A command is an `ioctl` on an open directory, for which the kernel holds no lock, so it blocks no other call. The
 //! reply stays with the handle, and further `ioctl`s read it in parts. A change of the encoding takes new `ioctl`
-//! numbers, which a mount of another version refuses with `ENOTTY`.
+//! numbers or a new variant at the end, which a mount of another version refuses with `ENOTTY` or `EINVAL`.
 
 use std::cell::RefCell;
 use std::ffi::OsStr;
@@ -37,6 +37,9 @@ const BUFFER_BYTES: usize = 16_000;
 const RUN_COMMAND: u32 = nix::request_code_write!(0xF5, 1, BUFFER_BYTES) as u32;
 /// Gives the next part of the reply, and returns its length. The length is 0 at the end.
 const READ_REPLY: u32 = nix::request_code_read!(0xF5, 2, BUFFER_BYTES) as u32;
+/// The reply to a command of release 0.4.0 whose result has changed its form.
+pub(crate) const OUTDATED_COMMAND_MESSAGE: &str =
+    "this `pandofs` program is older than the mount; run that of the mount";
 const VERSION_READ_BYTES: usize = 4 << 20;
 const MIN_QUERY_TIMEOUT: Duration = Duration::from_secs(1);
 const MAX_SYNC_TIMEOUT: Duration = Duration::from_secs(1_000_000_000);
@@ -50,10 +53,11 @@ enum Command {
     ListIncompleteFiles,
     OpenLastCompleteVersion { name: Bytes },
     ReadOpenedVersion { offset: u64 },
-    CloneTree { source: Vec<Bytes>, target: Vec<Bytes> },
+    OutdatedClone { source: Vec<Bytes>, target: Vec<Bytes> },
     Snapshot(SnapshotCommand),
     Tag(TagRequest),
     Fileset(FilesetRequest),
+    CloneTree { source: Vec<Bytes>, target: Vec<Bytes>, fills_directory: bool },
 }
 
 /// A file whose data the mount's site does not hold in full.
@@ -140,9 +144,14 @@ impl MountControl {
         self.run_command(&Command::ReadOpenedVersion { offset })
     }
 
-    /// The inner error has ended the whole clone.
-    pub fn clone_tree(&self, source: Vec<Bytes>, target: Vec<Bytes>) -> io::Result<Result<CopyReport, String>> {
-        self.run_command(&Command::CloneTree { source, target })
+    /// The inner error has prevented the whole clone. With `fills_directory`, `target` is a directory that gets the entries of `source`.
+    pub fn clone_tree(
+        &self,
+        source: Vec<Bytes>,
+        target: Vec<Bytes>,
+        fills_directory: bool,
+    ) -> io::Result<Result<CopyReport, String>> {
+        self.run_command(&Command::CloneTree { source, target, fills_directory })
     }
 
     pub fn run_tag_request(&self, request: TagRequest) -> io::Result<Result<Vec<Tag>, TagError>> {
@@ -225,8 +234,9 @@ impl Context {
             Command::RemoveUnchangedFile { name, expected } => {
                 encode(&self.client.with_own_recalls().remove_unchanged_file(directory?.inode, &name, expected).await?)
             }
-            Command::CloneTree { source, target } => {
-                encode(&Box::pin(self.clone_tree(directory?.inode, &source, &target)).await)
+            Command::OutdatedClone { .. } => encode(&Err::<(), _>(OUTDATED_COMMAND_MESSAGE)),
+            Command::CloneTree { source, target, fills_directory } => {
+                encode(&Box::pin(self.clone_tree(directory?.inode, &source, &target, fills_directory)).await)
             }
             Command::Tag(request) => encode(&Box::pin(self.run_tag_request(directory?.inode, request)).await),
             Command::Fileset(request) => encode(&Box::pin(self.serve_fileset_request(directory?.inode, request)).await),

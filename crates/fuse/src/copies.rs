@@ -25,13 +25,17 @@ impl Context {
         directory: Inode,
         source: &[Bytes],
         target: &[Bytes],
+        fills_directory: bool,
     ) -> Result<CopyReport, String> {
         if self.mount.flags.is_read_only {
             return Err(READ_ONLY_MESSAGE.into());
         }
         let clone = async {
-            self.client.commit_all().await?;
-            self.get_admin_client().clone_tree(directory, source, target).await
+            self.client.commit_for_user().await?;
+            match fills_directory {
+                true => self.get_admin_client().clone_entries(directory, source, target).await,
+                false => self.get_admin_client().clone_tree(directory, source, target).await,
+            }
         };
         clone.await.map_err(|error| error.to_string())
     }
@@ -44,7 +48,7 @@ impl Context {
             TagRequest::Verify { name } => client.verify_tag(&name).await?,
             _ if self.mount.flags.is_read_only => return Err(TagError::Call(READ_ONLY_MESSAGE.into())),
             TagRequest::Create { name, source } => {
-                self.client.commit_all().await?;
+                self.client.commit_for_user().await?;
                 self.run_to_end(async move { client.create_tag(&name, directory, &source).await }).await?
             }
             TagRequest::Delete { name } => self.run_to_end(async move { client.delete_tag(&name).await }).await?,

@@ -210,6 +210,12 @@ impl NamespaceService {
                 validate_directory(directory)?;
             }
             Call::CreateFiles(request) => crate::mutation::validate_copies(request)?,
+            Call::ReplaceEntry(replacement) => {
+                match replacement.entry.clone().into_call(replacement.parent, replacement.name.clone()) {
+                    Call::CreateFiles(request) => crate::mutation::validate_copies(&request)?,
+                    _ => validate_location(&replacement.parent, &replacement.name)?,
+                }
+            }
             Call::ReadFiles { inodes } if inodes.len() > pandofs_protocol::MAX_BATCH_FILE_COUNT => {
                 return Err(Error::InvalidArgument);
             }

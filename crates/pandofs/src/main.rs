@@ -8,6 +8,7 @@ mod mount_helper;
 mod mounted_path;
 mod output;
 mod progress;
+mod resolved_path;
 mod tree_path;
 
 use std::io;

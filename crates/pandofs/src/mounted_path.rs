@@ -11,6 +11,7 @@ use anyhow::{Context, Result};
 use pandofs_client::Conflict;
 use pandofs_dev::UsageError;
 use pandofs_fuse::MountControl;
+use pandofs_protocol::SNAPSHOT_DIRECTORY_NAME;
 
 pub struct MountedPath {
     /// Absolute. Only its last component can be a symbolic link.
@@ -34,6 +35,10 @@ pub fn open_for_any_access(path: &Path) -> io::Result<File> {
     File::open(path).or_else(|_| File::options().write(true).open(path))
 }
 
+fn is_in_snapshot(path: &Path) -> bool {
+    path.iter().any(|name| name == SNAPSHOT_DIRECTORY_NAME)
+}
+
 impl MountedPath {
     /// Follows a symbolic link to a directory only if `argument` ends with a slash.
     pub fn open(argument: &Path) -> Result<Self> {
@@ -46,9 +51,19 @@ impl MountedPath {
         Self::open_with(argument, |path, directory| {
             let device = directory.metadata()?.dev();
             let is_on_mount = |path: &&Path| path.metadata().is_ok_and(|metadata| metadata.dev() == device);
-            let ancestor = directory.ancestors().take_while(is_on_mount).find_map(|path| File::open(path).ok());
+            let ancestors = directory.ancestors().take_while(is_on_mount);
+            let ancestor = ancestors
+                .clone()
+                .filter(|path| !is_in_snapshot(path))
+                .chain(ancestors)
+                .find_map(|path| File::open(path).ok());
             ancestor.map_or_else(|| if path.is_file() { open_for_any_access(path) } else { File::open(directory) }, Ok)
         })
+    }
+
+    /// `path` is `directory` or one of its entries, and `control` is that directory.
+    pub fn from_directory(path: PathBuf, directory: PathBuf, control: File) -> Self {
+        Self { path, directory, control: MountControl(control) }
     }
 
     fn open_with(argument: &Path, open_control: fn(&Path, &Path) -> io::Result<File>) -> Result<Self> {
@@ -72,6 +87,9 @@ impl MountedPath {
 
     pub fn query_mount<T>(&self, send: impl FnOnce(&MountControl) -> io::Result<T>) -> Result<T> {
         send(&self.control).map_err(|error| match error.raw_os_error().map(nix::Error::from_raw) {
+            Some(nix::Error::ENOTTY) if is_in_snapshot(&self.directory) => {
+                UsageError(format!("PATH {:?} is in a snapshot; give a path in the live tree", self.path)).into()
+            }
             Some(nix::Error::ENOTTY | nix::Error::ENOSYS | nix::Error::EINVAL | nix::Error::EOPNOTSUPP) => {
                 UsageError(format!("PATH {:?} is not on a mount of this version of PandoFS", self.path)).into()
             }

@@ -6,7 +6,7 @@ use std::io::{self, Write};
 use anyhow::{Context, Result};
 use pandofs_client::FileTime;
 pub use pandofs_monitor::escape_path;
-use serde::Serialize;
+use serde::{Serialize, Serializer};
 use time::OffsetDateTime;
 use unicode_width::UnicodeWidthStr;
 
@@ -29,6 +29,16 @@ pub fn format_time(time: FileTime) -> String {
 
 pub fn print_json(value: &impl Serialize) -> Result<()> {
     print_line(serde_json::to_string_pretty(value)?)
+}
+
+/// Like [`print_json`], with the memory for one of `values`.
+pub fn print_json_array(values: impl IntoIterator<Item = impl Serialize>) -> Result<()> {
+    let mut output = io::BufWriter::new(io::stdout());
+    let result = serde_json::Serializer::pretty(&mut output).collect_seq(values).map_err(io::Error::from);
+    match result.and_then(|()| writeln!(output)).and_then(|()| output.flush()) {
+        Err(error) if error.kind() == io::ErrorKind::BrokenPipe => Ok(()),
+        result => result.context("cannot write to standard output"),
+    }
 }
 
 /// Left-aligned columns, without a final newline.

@@ -3,7 +3,7 @@
 use std::fs::File;
 use std::io::{self, ErrorKind};
 use std::os::unix::ffi::OsStrExt;
-use std::path::{Component, Path, PathBuf};
+use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
 use pandofs_dev::UsageError;
@@ -11,41 +11,41 @@ use pandofs_fuse::MountControl;
 use rustix::fs::{AtFlags, CWD, StatxFlags, statx};
 
 use crate::mounted_path::MountedPath;
+use crate::resolved_path::{FollowedLink, ResolvedPath};
 
 /// A path that need not exist, below the highest directory of its mount that the user can open.
 pub struct TreePath {
     top: MountedPath,
     /// Absolute. Only its last component can be a symbolic link.
     pub path: PathBuf,
+    links: Vec<FollowedLink>,
 }
 
 impl TreePath {
     pub fn resolve(argument: &Path) -> Result<Self> {
-        let absolute = std::path::absolute(argument)
-            .map_err(|error| UsageError(format!("PATH {argument:?} is invalid: {error}")))?;
-        let is_directory = absolute.symlink_metadata().is_ok_and(|metadata| metadata.is_dir());
-        let existing = absolute
-            .ancestors()
-            .skip(usize::from(!is_directory))
-            .find(|path| path.is_dir())
-            .context("no ancestor is accessible")?;
-        let (directory, rest) = (existing.canonicalize()?, absolute.strip_prefix(existing)?);
-        if rest.components().any(|component| component == Component::ParentDir) {
-            return Err(UsageError(format!("PATH {argument:?} has `..` after a directory that does not exist")).into());
-        }
+        Self::new(ResolvedPath::resolve(argument, false)?)
+    }
+
+    /// See [`ResolvedPath::resolve_for_change`].
+    pub fn resolve_for_change(argument: &Path, follows_last_link: bool) -> Result<Self> {
+        Self::new(ResolvedPath::resolve_for_change(argument, follows_last_link)?)
+    }
+
+    fn new(resolved: ResolvedPath) -> Result<Self> {
+        let (path, ResolvedPath { directory_path: directory, links, .. }) = (resolved.get_path(), resolved);
         let mount_id = get_mount_id(&directory)?;
         let ancestors = directory.ancestors().take_while(|path| get_mount_id(path).is_ok_and(|id| id == mount_id));
         let top = ancestors.filter(|path| File::open(path).is_ok()).last().unwrap_or(&directory);
-        let (mut top, path) = (MountedPath::open(top)?, PathBuf::from_iter(directory.iter().chain(rest)));
+        let mut top = MountedPath::open(top)?;
         // Errors name the argument.
         top.path.clone_from(&path);
-        Ok(Self { top, path })
+        Ok(Self { top, path, links })
     }
 
     /// `label` names the argument in errors.
-    pub fn resolve_existing(argument: &Path, label: &str) -> Result<Self> {
+    pub fn check_existence(argument: &Path, label: &str) -> Result<()> {
         match argument.symlink_metadata() {
-            Ok(_) => Self::resolve(argument),
+            Ok(_) => Ok(()),
             Err(error) if matches!(error.kind(), ErrorKind::NotFound | ErrorKind::NotADirectory) => {
                 Err(UsageError(format!("{label} {argument:?} does not exist")).into())
             }
@@ -64,12 +64,24 @@ impl TreePath {
         let relative = other.path.strip_prefix(self.get_top()).ok().filter(|_| is_same_mount);
         let relative = relative
             .ok_or_else(|| UsageError(format!("{:?} is not on the same mount as {:?}", other.path, self.path)))?;
-        Ok(relative.iter().map(|name| name.as_bytes().to_vec().into()).collect())
+        Ok(split_names(relative))
+    }
+
+    /// The names below the top, and the content, of each symbolic link on the mount that the argument leads through.
+    pub fn list_followed_links<T: From<Vec<u8>>>(&self) -> Vec<(Vec<T>, T)> {
+        let describe_link = |FollowedLink { path, content, .. }: &FollowedLink| {
+            Some((split_names(path.strip_prefix(self.get_top()).ok()?), content.as_os_str().as_bytes().to_vec().into()))
+        };
+        self.links.iter().filter_map(describe_link).collect()
     }
 
     pub fn query_mount<T>(&self, send: impl FnOnce(&MountControl) -> io::Result<T>) -> Result<T> {
         self.top.query_mount(send)
     }
+}
+
+fn split_names<T: From<Vec<u8>>>(path: &Path) -> Vec<T> {
+    path.iter().map(|name| name.as_bytes().to_vec().into()).collect()
 }
 
 /// It differs for a bind mount of the same file system, unless the kernel is older than 5.8.

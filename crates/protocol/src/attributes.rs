@@ -128,11 +128,19 @@ pub struct AttributeChanges {
 
 impl AttributeChanges {
     /// The changes that give a copy the ownership `source`, of which `cp -a` makes the first that is permitted: the owner and the
-    /// group, only the group, or neither. The last two clear the set-id bits.
-    pub fn list_preserving_changes(source: Ownership) -> [Self; 3] {
+    /// group, only the group, or neither. The last two clear the set-id bits, except that a directory passes on a group that it keeps.
+    /// With another group, only those may read or search the copy who could do so in either class of the source.
+    pub fn list_preserving_changes(source: Ownership, kind: FileKind) -> [Self; 3] {
         let (uid, gid, mode) = (Some(source.uid), Some(source.gid), source.mode as u16 & mode_bits::ALL);
-        let plain = Self { mode: Some(mode & !(mode_bits::SET_UID | mode_bits::SET_GID)), ..Self::default() };
-        [Self { uid, gid, mode: Some(mode), ..plain }, Self { gid, ..plain }, plain]
+        let plain_mode = mode & !(mode_bits::SET_UID | mode_bits::SET_GID);
+        let group_mode = if kind == FileKind::Directory { mode & !mode_bits::SET_UID } else { plain_mode };
+        let common_bits = mode >> 3 & mode & 0o7;
+        let narrow_class = |mode: u16, shift: u32| match mode >> shift & 0o5 & !common_bits {
+            0 => mode,
+            _ => mode & !((0o7 & !common_bits) << shift),
+        };
+        [(uid, gid, mode), (None, gid, group_mode), (None, None, [3, 0].into_iter().fold(plain_mode, narrow_class))]
+            .map(|(uid, gid, mode)| Self { uid, gid, mode: Some(mode), ..Self::default() })
     }
 }
 

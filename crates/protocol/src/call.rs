@@ -159,6 +159,8 @@ pub enum Call {
     Snapshot(crate::SnapshotCall),
     /// Each of its variants names the reply.
     Fileset(FilesetCall),
+    /// `Inodes`, with the one that then has the name.
+    ReplaceEntry(Box<crate::ReplaceEntry>),
 }
 
 /// `open(O_CREAT)`, `mknod` and `symlink`.
@@ -268,6 +270,7 @@ impl Call {
             self,
             Self::Create(_)
                 | Self::CreateFiles(_)
+                | Self::ReplaceEntry(_)
                 | Self::Restore(_)
                 | Self::Fileset(FilesetCall::Create { .. } | FilesetCall::SetPolicy { .. })
                 | Self::MakeDirectory { .. }
@@ -363,6 +366,7 @@ impl Call {
             | Self::GetParent { directory }
             | Self::ListConflicts { directory, .. } => vec![directory],
             Self::Rename(Rename { source_parent, target_parent, .. }) => vec![source_parent, target_parent],
+            Self::ReplaceEntry(replacement) => vec![&mut replacement.parent],
             _ => Vec::new(),
         };
         directories.into_iter().filter(|each| **each == member).map(|each| *each = successor).count() > 0
@@ -391,6 +395,7 @@ impl Call {
             Self::CreateFiles(CreateFiles { parent, files }) => {
                 get_entry_shard(*parent, files.first().map_or(&[], |file| &file.name))
             }
+            Self::ReplaceEntry(replacement) => get_entry_shard(replacement.parent, &replacement.name),
             Self::ReadFiles { inodes } => {
                 inodes.first().map_or(ShardId::TOPOLOGY, |inode| shards.get_home_shard(*inode))
             }

@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::{Attributes, ChangeToken, FileTime, Inode, NewContent, NewFile, Ownership};
+use crate::{Attributes, Call, ChangeToken, FileTime, Inode, NewContent, NewFile, Ownership};
 
 /// The files of one [`CreateFiles`] or [`Call::ReadFiles`](crate::Call::ReadFiles).
 pub const MAX_BATCH_FILE_COUNT: usize = 256;
@@ -46,6 +46,39 @@ pub struct FileCopy {
     /// Replaces [`NewContent::mtime`].
     pub mtime: FileTime,
     pub xattrs: Xattrs,
+}
+
+/// Removes `name` and creates it again, in one transaction. It needs the permissions for both, and a quota counts only the growth.
+/// A directory must be empty, and is not replaced by another. It needs protocol version 5.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ReplaceEntry {
+    pub parent: Inode,
+    pub name: Bytes,
+    /// The call fails with [`Error::StaleInode`](crate::Error::StaleInode) unless `name` has this inode.
+    pub expected: Inode,
+    pub entry: NewEntry,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum NewEntry {
+    /// Its own name is ignored.
+    File(FileCopy),
+    /// A hard link to this file.
+    Link(Inode),
+    Directory {
+        mode: u16,
+    },
+}
+
+impl NewEntry {
+    /// The call that creates it under an unused `name`.
+    pub fn into_call(self, parent: Inode, name: Bytes) -> Call {
+        match self {
+            Self::File(copy) => Call::CreateFiles(CreateFiles { parent, files: vec![FileCopy { name, ..copy }] }),
+            Self::Link(inode) => Call::Link { inode, parent, name },
+            Self::Directory { mode } => Call::MakeDirectory { parent, name, mode },
+        }
+    }
 }
 
 /// Gives a regular file other content in one transaction. Needs root.

@@ -29,8 +29,8 @@ pub use attributes::{
 };
 pub use call::{Call, Create, ListDirectory, NewContent, NewFile, PurgedFile, Rename, Request, XattrMode};
 pub use copy::{
-    BATCH_BYTES, CreateFiles, FileCopy, MAX_BATCH_FILE_COUNT, Restore, SourceFile, TAG_DIRECTORY_NAME, Xattrs,
-    append_name_suffix, count_xattr_bytes, format_lost_name,
+    BATCH_BYTES, CreateFiles, FileCopy, MAX_BATCH_FILE_COUNT, NewEntry, ReplaceEntry, Restore, SourceFile,
+    TAG_DIRECTORY_NAME, Xattrs, append_name_suffix, count_xattr_bytes, format_lost_name,
 };
 pub use credentials::{Capabilities, Capability, Credentials, MappedIds};
 pub use delegation::{

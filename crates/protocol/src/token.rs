@@ -88,6 +88,10 @@ impl Call {
                 }
                 inodes
             }
+            Self::ReplaceEntry(replacement) => match replacement.entry {
+                crate::NewEntry::Link(inode) => vec![inode, replacement.parent],
+                _ => vec![replacement.parent],
+            },
             Self::Link { inode, parent, .. } => vec![*inode, *parent],
             Self::Rename(Rename { source_parent, target_parent, .. }) => vec![*source_parent, *target_parent],
             Self::RequestToken { .. }

@@ -2,9 +2,9 @@
 
 use bytes::Bytes;
 use pandofs_client::{Error, NamespaceError};
-use pandofs_protocol::{Inode, SNAPSHOT_DIRECTORY_NAME, Snapshot, find_snapshot};
+use pandofs_protocol::Inode;
 
-use super::{CopyReport, TreeFile};
+use super::{CopyReport, CopyTarget, ExistingNames};
 use crate::AdminClient;
 
 const LOSS_MESSAGE: &str =
@@ -17,52 +17,56 @@ impl AdminClient {
     /// It overwrites nothing, and continues after a file or directory that it cannot copy.
     pub async fn clone_tree(&self, directory: Inode, source: &[Bytes], target: &[Bytes]) -> Result<CopyReport, Error> {
         let (name, parent_names) = target.split_last().ok_or(NamespaceError::AlreadyExists)?;
-        let source_names = source;
-        let (source, parent) = (
-            self.find_source(directory, source_names, None).await?,
-            self.resolve_names(directory, parent_names).await?,
-        );
+        let parent = self.resolve_names(directory, parent_names).await?;
+        self.clone_to_target(directory, source, CopyTarget { parent, name: name.clone(), existing: None }).await
+    }
+
+    /// Like [`Self::clone_tree`], for a directory `target` that exists. It gets the entries and the attributes of `source`. The
+    /// call fails if the two have a name in common.
+    pub async fn clone_entries(
+        &self,
+        directory: Inode,
+        source: &[Bytes],
+        target: &[Bytes],
+    ) -> Result<CopyReport, Error> {
+        let inode = self.resolve_names(directory, target).await?;
+        let (existing, mut path) = (self.read_live_file(inode).await?, self.get_path(inode).await?);
+        let name = path.pop().map(|component| component.name).unwrap_or_default();
+        let parent = path.last().map_or(Inode::ROOT, |component| component.inode);
+        self.clone_to_target(directory, source, CopyTarget { parent, name, existing: Some(existing) }).await
+    }
+
+    async fn clone_to_target(
+        &self,
+        directory: Inode,
+        source_names: &[Bytes],
+        target: CopyTarget,
+    ) -> Result<CopyReport, Error> {
+        let (source, name) = (self.find_source(directory, source_names, None).await?, target.name.clone());
+        if let Some(existing) = &target.existing {
+            let (sources, children) = (self.list_children(&source.file).await?, self.list_children(existing).await?);
+            if sources.keys().any(|name| children.contains_key(name)) {
+                return Err(NamespaceError::AlreadyExists.into());
+            }
+        }
         // The copy of a live tree into itself would not end.
-        if let Some(inode) = source.get_live_inode().filter(|_| source.is_directory()) {
-            let path = self.get_path(parent).await?;
+        if let Some(inode) = source.file.get_live_inode().filter(|_| source.file.is_directory()) {
+            let path = self.get_path(target.parent).await?;
             if inode == Inode::ROOT || path.iter().any(|each| each.inode == inode || each.members.contains(&inode)) {
                 return Err(NamespaceError::MoveIntoDescendant.into());
             }
         }
-        let is_in_tag = source.attributes.is_immutable() && source.get_live_inode().is_some();
-        let directory_names = &source_names[..source_names.len().saturating_sub(usize::from(!source.is_directory()))];
-        let mut report = self.copy_new_tree(source, parent, name.clone()).await?;
+        let is_in_tag = source.file.attributes.is_immutable() && source.file.get_live_inode().is_some();
+        let directory_names =
+            &source_names[..source_names.len().saturating_sub(usize::from(!source.file.is_directory()))];
+        let mut report = self.copy_tree(source, target, ExistingNames::Keep).await?;
         if is_in_tag
             && let [tags, top, ..] = &self.get_path(self.resolve_names(directory, directory_names).await?).await?[..]
             && self.has_lost_data(tags.inode, top.inode).await?
         {
-            report.failures.insert(0, (name.clone(), LOSS_MESSAGE.into()));
+            report.failures.insert(0, (name, LOSS_MESSAGE.into()));
         }
         Ok(report)
-    }
-
-    /// The file at `names` below the live `directory`. Unless they select a snapshot, it is read from `snapshot` or the live tree.
-    pub(super) async fn find_source(
-        &self,
-        mut directory: Inode,
-        mut names: &[Bytes],
-        snapshot: Option<&Snapshot>,
-    ) -> Result<TreeFile, Error> {
-        while let Some(name) = names.split_off_first() {
-            directory = match self.lookup_entry(directory, name).await {
-                Err(Error::Namespace(NamespaceError::NotFound)) if name == SNAPSHOT_DIRECTORY_NAME => {
-                    let snapshot_name = names.split_off_first().ok_or(NamespaceError::NotFound)?;
-                    let snapshots = self.list_snapshots().await?;
-                    let selected = find_snapshot(&snapshots, snapshot_name).ok_or(NamespaceError::NotFound)?;
-                    return self.read_snapshot_path(selected, directory, names).await;
-                }
-                result => result?.inode,
-            };
-        }
-        match snapshot {
-            Some(snapshot) => self.read_snapshot_path(snapshot, directory, &[]).await,
-            None => self.read_live_file(directory).await,
-        }
     }
 
     async fn resolve_names(&self, mut directory: Inode, names: &[Bytes]) -> Result<Inode, Error> {

@@ -1,22 +1,26 @@
 //! Snapshots: their management, reads of their files, and the comparison and restoration of trees.
 
+mod access;
+mod ancestors;
 mod clone;
 mod diff;
+mod removal;
 mod restore;
 mod tags;
 mod tree;
 
 use std::time::Duration;
 
+pub use ancestors::CopySource;
 use bytes::Bytes;
-pub use diff::{ChangeKind, TreeChange};
+pub use diff::{ChangeKind, PathIndex, TreeChange, TreeDiff};
 use pandofs_chunks::{FileEditor, Manifest};
 use pandofs_client::{Error, expect_reply};
 use pandofs_protocol::{
     AccessMask, Attributes, Call, Inode, NameHash, Reply, Snapshot, SnapshotCall, SnapshotInode, SnapshotPage,
     SnapshotStatus, SourceFile,
 };
-pub use restore::CopyReport;
+pub use restore::{CopyReport, CopyTarget, ExistingNames};
 pub use tags::{Tag, TagError, TagRecord, is_valid_tag_name};
 pub use tree::TreeFile;
 
@@ -96,20 +100,21 @@ impl AdminClient {
 
     /// The file of `snapshot` whose path from the root has `names`. It follows no symlink.
     pub async fn resolve_snapshot_path(&self, snapshot: &Snapshot, names: &[Bytes]) -> Result<SnapshotFile, Error> {
-        self.resolve_snapshot_path_below(snapshot, Inode::ROOT, names).await
+        Ok(self.list_snapshot_path(snapshot, Inode::ROOT, names).await?[names.len()])
     }
 
-    async fn resolve_snapshot_path_below(
+    /// The state of the live `directory` in `snapshot`, and the file of each of `names` on the path below it.
+    async fn list_snapshot_path(
         &self,
         snapshot: &Snapshot,
         directory: Inode,
         names: &[Bytes],
-    ) -> Result<SnapshotFile, Error> {
-        let mut file = self.fetch_snapshot_file(self.enter_snapshot(snapshot, directory).await?).await?;
-        for name in names {
-            file = self.fetch_snapshot_file(self.look_up_in_snapshot(&file, name.clone()).await?).await?;
+    ) -> Result<Vec<SnapshotFile>, Error> {
+        let mut files = vec![self.fetch_snapshot_file(self.enter_snapshot(snapshot, directory).await?).await?];
+        for (index, name) in names.iter().enumerate() {
+            files.push(self.fetch_snapshot_file(self.look_up_in_snapshot(&files[index], name.clone()).await?).await?);
         }
-        Ok(file)
+        Ok(files)
     }
 
     pub async fn list_snapshot_page(&self, directory: &SnapshotFile, cursor: NameHash) -> Result<SnapshotPage, Error> {

@@ -3,31 +3,35 @@
 //! | Name in `/.tags` | Content |
 //! |---|---|
 //! | `NAME` | The tree of a tag |
-//! | `.record-INODE` | The [`TagRecord`] of the tag whose top directory is INODE, as JSON. Its owner has created the tag. A retirement can add [`LOSS_XATTR`] |
+//! | `.record-INODE` | The [`TagRecord`] of the tag whose top directory is INODE, as JSON. Its owner has created the tag. A retirement can add [`LOSS_XATTR`]. It is empty until the tree is filled |
+//! | `.source-INODE` | The path of the source, if some users could not reach it. Only the others can read this file |
 //! | `.incomplete-NUMBER` | A tree that is being created or deleted |
 //!
 //! A tree gets its name by a rename, as the last step. So no site shows a part of it, and it unites with no concurrent tag.
 
+use std::cell::Cell;
 use std::time::Duration;
 
 use bytes::Bytes;
 use futures_util::{StreamExt, TryStreamExt, stream};
-use pandofs_client::{Error, NamespaceError, PathComponent, XattrMode, expect_reply};
+use pandofs_client::{Error, NamespaceError, OpenOptions, PathComponent, XattrMode};
 use pandofs_progress::{SITE_QUERY_TIMEOUT, SyncError, format_site_name, list_reported_positions};
 use pandofs_protocol::{
-    Call, Credentials, FileKind, HistoryQuery, HistoryRecord, Inode, PRESENT, Rename, Snapshot, TAG_DIRECTORY_NAME,
-    VersionId, validate_snapshot_name,
+    AttributeChanges, Call, Credentials, FileKind, Inode, Ownership, Rename, Snapshot, TAG_DIRECTORY_NAME, VersionId,
+    validate_snapshot_name,
 };
 use pandofs_runtime::codec::encode;
-use pandofs_transport::{ShardId, SiteId};
+use pandofs_transport::SiteId;
 use serde::{Deserialize, Serialize};
 
-use super::TreeFile;
 use super::tree::{DIRECTORY_CONCURRENCY, join_path};
+use super::{CopyTarget, ExistingNames, TreeFile};
 use crate::AdminClient;
 use crate::admin_client::ignore_inaccessible;
 
 const INCOMPLETE_PREFIX: &str = ".incomplete-";
+/// Stands in a record for a path that not all users may see.
+const PRIVATE_SOURCE: &str = "(private)";
 /// Marks the record of a tag of which a retirement has emptied a file.
 const LOSS_XATTR: &[u8] = b"user.lost-data";
 /// That of the snapshot which a creation reads, in case it is interrupted before it deletes it.
@@ -99,6 +103,10 @@ fn format_record_name(top: Inode) -> String {
     format!(".record-{top}")
 }
 
+fn format_source_name(top: Inode) -> String {
+    format!(".source-{top}")
+}
+
 fn describe_file_error(path: &[u8], cause: String) -> TagError {
     TagError::File { path: String::from_utf8_lossy(path).into(), cause }
 }
@@ -108,14 +116,19 @@ impl AdminClient {
     /// nothing behind if a file cannot be copied.
     pub async fn create_tag(&self, name: &str, directory: Inode, source: &[Bytes]) -> Result<Tag, TagError> {
         is_valid_tag_name(name).then_some(()).ok_or_else(|| TagError::InvalidName(name.into()))?;
-        self.find_source(directory, source, None).await?.is_directory().then_some(()).ok_or(TagError::NotDirectory)?;
+        self.find_source(directory, source, None)
+            .await?
+            .file
+            .is_directory()
+            .then_some(())
+            .ok_or(TagError::NotDirectory)?;
         match self.find_tag(name).await {
             Err(TagError::UnknownName(_)) => {}
             result => return result.and(Err(TagError::DuplicateName(name.into()))),
         }
         let (client, number) = (self.to_tag_client(), self.get_runtime().generate_random());
         let tags = client.create_tag_directory().await?;
-        let snapshot = self.create_snapshot(&format!("tag-{number:016x}"), Some(SNAPSHOT_LIFETIME)).await?;
+        let snapshot = client.create_snapshot(&format!("tag-{number:016x}"), Some(SNAPSHOT_LIFETIME)).await?;
         let incomplete_name = format!("{INCOMPLETE_PREFIX}{number}");
         let publish_tree = async {
             client.fill_tag(&snapshot, (directory, source), tags, &incomplete_name).await?;
@@ -136,10 +149,13 @@ impl AdminClient {
 
     /// Sorted by name.
     pub async fn list_tags(&self) -> Result<Vec<Tag>, TagError> {
-        let Some(tags) = self.find_tag_directory().await? else { return Ok(Vec::new()) };
-        let mut trees = self.list_directory(tags).await?;
+        let mut trees = Vec::new();
+        for (_, tags) in self.list_tag_directories().await? {
+            trees.extend(self.list_directory(tags).await?);
+        }
         trees.retain(|entry| entry.kind == FileKind::Directory);
         trees.sort_by(|left, right| left.name.cmp(&right.name));
+        trees.dedup_by(|left, right| left.name == right.name);
         let describe_tree = async |name: Bytes| match self.get_tag(&String::from_utf8_lossy(&name)).await {
             Err(TagError::UnknownName(_)) => Ok(None),
             result => result.map(Some),
@@ -193,66 +209,113 @@ impl AdminClient {
         Self::new(&self.with_credentials(Credentials { can_change_tags: true, ..self.get_credentials().clone() }))
     }
 
-    async fn find_tag_directory(&self) -> Result<Option<Inode>, TagError> {
-        match self.lookup(Inode::ROOT, TAG_DIRECTORY_NAME.as_bytes()).await {
-            Ok(attributes) if attributes.is_immutable() => Ok(Some(attributes.inode)),
-            Ok(_) => Err(TagError::DirectoryNameTaken),
-            Err(error) if error.is_not_found() => Ok(None),
-            Err(error) => Err(error.into()),
+    /// With their names, `/.tags` first. The directory has a conflict suffix if a user of another site has taken its name.
+    async fn list_tag_directories(&self) -> Result<Vec<(Bytes, Inode)>, Error> {
+        let prefix = format!("{TAG_DIRECTORY_NAME}.conflict-");
+        let entries = ignore_inaccessible(self.list_directory(Inode::ROOT).await)?.into_iter().flatten();
+        let names = entries.map(|entry| entry.name).filter(|name| name.starts_with(prefix.as_bytes()));
+        let mut directories = Vec::new();
+        for name in [TAG_DIRECTORY_NAME.into()].into_iter().chain(names) {
+            match self.lookup(Inode::ROOT, &name).await {
+                Err(error) if error.is_not_found() => {}
+                result => {
+                    directories.extend(Some(result?).filter(|each| each.is_immutable()).map(|each| (name, each.inode)))
+                }
+            }
         }
+        Ok(directories)
     }
 
+    /// Gives the name `/.tags` back to a directory that has lost it, and otherwise creates one.
     async fn create_tag_directory(&self) -> Result<Inode, TagError> {
-        match self.create_directory(Inode::ROOT, TAG_DIRECTORY_NAME.as_bytes(), 0).await {
-            Ok(_) | Err(Error::Namespace(NamespaceError::AlreadyExists)) => {}
-            Err(error) => return Err(error.into()),
+        let name = TAG_DIRECTORY_NAME.as_bytes();
+        let result = match self.list_tag_directories().await?.first() {
+            Some((current_name, tags)) if current_name == name => return Ok(*tags),
+            Some((current_name, _)) => {
+                let rename =
+                    Rename { no_replace: true, ..Rename::new((Inode::ROOT, current_name), (Inode::ROOT, name)) };
+                match self.send_call(Call::Rename(rename)).await {
+                    // The user may not rename it, so there are two from now on.
+                    Err(Error::Namespace(NamespaceError::AccessDenied | NamespaceError::NotPermitted)) => {
+                        self.create_directory(Inode::ROOT, name, 0).await.map(drop)
+                    }
+                    result => result.map(drop),
+                }
+            }
+            None => self.create_directory(Inode::ROOT, name, 0).await.map(drop),
+        };
+        if let Err(error) = result
+            && !matches!(error, Error::Namespace(NamespaceError::AlreadyExists | NamespaceError::NotFound))
+        {
+            return Err(error.into());
         }
-        self.find_tag_directory().await?.ok_or(TagError::DirectoryNameTaken)
+        let tags = self.lookup(Inode::ROOT, name).await?;
+        tags.is_immutable().then_some(tags.inode).ok_or(TagError::DirectoryNameTaken)
     }
 
     /// The inodes of `/.tags` and of the top directory of the tag.
     async fn find_tag(&self, name: &str) -> Result<(Inode, Inode), TagError> {
-        let unknown_name = || TagError::UnknownName(name.into());
-        let tags = self.find_tag_directory().await?.ok_or_else(unknown_name)?;
-        match self.lookup(tags, name.as_bytes()).await {
-            Ok(top) if top.kind == FileKind::Directory => Ok((tags, top.inode)),
-            Ok(_) | Err(Error::Namespace(NamespaceError::NotFound | NamespaceError::InvalidName)) => {
-                Err(unknown_name())
+        let tags = ignore_inaccessible(self.lookup(Inode::ROOT, TAG_DIRECTORY_NAME.as_bytes()).await)?;
+        if let Some(tags) = tags.filter(|tags| tags.is_immutable())
+            && let Some(top) = self.find_top(tags.inode, name).await?
+        {
+            return Ok((tags.inode, top));
+        }
+        for (_, tags) in self.list_tag_directories().await? {
+            if let Some(top) = self.find_top(tags, name).await? {
+                return Ok((tags, top));
             }
-            Err(error) => Err(error.into()),
+        }
+        Err(TagError::UnknownName(name.into()))
+    }
+
+    async fn find_top(&self, tags: Inode, name: &str) -> Result<Option<Inode>, Error> {
+        match self.lookup(tags, name.as_bytes()).await {
+            Err(Error::Namespace(NamespaceError::NotFound | NamespaceError::InvalidName)) => Ok(None),
+            result => result.map(|top| (top.kind == FileKind::Directory).then_some(top.inode)),
         }
     }
 
     async fn get_tag(&self, name: &str) -> Result<Tag, TagError> {
         let (tags, top) = self.find_tag(name).await?;
-        let record_name = format_record_name(top);
-        let owner_uid = match self.lookup(tags, record_name.as_bytes()).await {
-            Err(error) if error.is_not_found() => self.get_attributes(top).await?.uid,
-            result => result?.uid,
-        };
-        if name.starts_with(INCOMPLETE_PREFIX) {
+        // A tree without a record still belongs to its creator.
+        let record_file = ignore_inaccessible(self.lookup(tags, format_record_name(top).as_bytes()).await)?;
+        let owner_uid = if let Some(file) = record_file { file.uid } else { self.get_attributes(top).await?.uid };
+        let Some(created_at) =
+            record_file.filter(|_| !name.starts_with(INCOMPLETE_PREFIX)).and_then(|file| file.version)
+        else {
             return Ok(Tag { name: name.into(), owner_uid, record: None, sites: Vec::new() });
-        }
-        let record = match self.read_file(format!("{TAG_DIRECTORY_NAME}/{record_name}").as_bytes()).await {
-            Err(error) if error.is_not_found() => None,
-            result => serde_json::from_slice(&result?).ok(),
         };
-        let mut sites = self.list_tag_sites(top).await?;
+        let text = self.read_tag_file(tags, &format_record_name(top)).await?;
+        let mut record: Option<TagRecord> = text.and_then(|text| serde_json::from_slice(&text).ok());
+        if let Some(record) = record.as_mut().filter(|record| record.source == PRIVATE_SOURCE)
+            && let Some(path) = self.read_tag_file(tags, &format_source_name(top)).await?
+        {
+            record.source = String::from_utf8_lossy(&path).into();
+        }
+        let mut sites = self.list_tag_sites(top, created_at).await?;
         if self.has_lost_data(tags, top).await? {
             sites.iter_mut().for_each(|(_, is_complete)| *is_complete = false);
         }
         Ok(Tag { name: name.into(), owner_uid, record, sites })
     }
 
-    /// See [`Tag::sites`].
-    async fn list_tag_sites(&self, top: Inode) -> Result<Vec<(String, bool)>, TagError> {
-        let call = Call::ReadHistory { shard: ShardId::TOPOLOGY, query: HistoryQuery::Inodes(vec![(top, PRESENT)]) };
-        let records = expect_reply!(self.send_call(call).await?, History)?.records.into_iter();
-        let placements = records.filter_map(|record| match record {
-            HistoryRecord::DirectoryPlacement { timestamp, .. } => Some(timestamp),
-            _ => None,
-        });
-        let VersionId { time, origin, .. } = placements.max().ok_or(Error::UnexpectedReply)?;
+    /// `None` if the file `name` is absent, or the user may not read it.
+    async fn read_tag_file(&self, tags: Inode, name: &str) -> Result<Option<Bytes>, Error> {
+        let read_file = async {
+            let file = self.open_file(self.lookup(tags, name.as_bytes()).await?.inode, OpenOptions::READ).await?;
+            let content = file.read_at(0, usize::MAX).await;
+            file.close().await.and(content)
+        };
+        ignore_inaccessible(read_file.await)
+    }
+
+    /// See [`Tag::sites`]. `record_version` is from the creating site, and follows all files of the tag.
+    async fn list_tag_sites(&self, top: Inode, record_version: VersionId) -> Result<Vec<(String, bool)>, TagError> {
+        // Another site places the tag when it fixes a conflict name.
+        let (origin, placements) = (record_version.origin, self.list_placements(top).await?.into_iter());
+        let own_placements = placements.map(|(_, timestamp)| timestamp).filter(|timestamp| timestamp.origin == origin);
+        let time = own_placements.fold(record_version, VersionId::max).time;
         let positions = list_reported_positions(self.get_router(), self.get_site(), SITE_QUERY_TIMEOUT).await?;
         let (names, own) = (self.list_site_names().await?, positions.get(self.get_site().to_index()));
         let is_active = |site| own.is_none_or(|position| position.retirements.get_final_cut(site).is_none());
@@ -271,22 +334,41 @@ impl AdminClient {
         tags: Inode,
         name: &str,
     ) -> Result<(), TagError> {
-        let tree = self.find_source(directory, source, Some(snapshot)).await?;
-        let report = self.copy_new_tree(tree, tags, Bytes::copy_from_slice(name.as_bytes())).await?;
+        let tree = self.find_source(directory, source, Some(snapshot.clone())).await?;
         let ancestors = self.get_path(directory).await?.into_iter().map(|component| component.name);
         let source_path = [&b"/"[..], &Vec::from_iter(ancestors.chain(source.iter().cloned())).join(&b'/')].concat();
-        if let Some((path, cause)) = report.failures.into_iter().next() {
+        // The record names the creator before the copy gives the top to the owner of the source.
+        let top = self.create_directory(tags, name.as_bytes(), 0o700).await?.inode;
+        let record_inode = self.create_file(tags, format_record_name(top).as_bytes(), 0o444, b"").await?.inode;
+        let (guards, uid) = (self.fetch_guards(tags).await?, self.get_credentials().uid);
+        let public = Ownership { uid, gid: tree.file.attributes.gid, mode: 0o444 };
+        let path_ownership =
+            tree.barriers.iter().fold(public, |ownership, &barrier| guards.restrict_copy(ownership, barrier));
+        let existing = Some(self.read_live_file(top).await?);
+        let target = CopyTarget { parent: tags, name: Bytes::copy_from_slice(name.as_bytes()), existing };
+        if let Some((path, cause)) =
+            self.copy_tree(tree, target, ExistingNames::Keep).await?.failures.into_iter().next()
+        {
             return Err(describe_file_error(&[&source_path, &path[name.len()..]].concat(), cause));
         }
-        let top = self.lookup(tags, name.as_bytes()).await?.inode;
-        let record = TagRecord {
+        let mut record = TagRecord {
             source: String::from_utf8_lossy(&source_path).into(),
             created_at: snapshot.definition.created_at,
             digest: self.compute_tag_digest(top).await?,
         };
-        let text = serde_json::to_vec(&record).expect("a record has only strings and numbers");
-        self.create_file(tags, format_record_name(top).as_bytes(), 0o444, &text).await?;
-        Ok(())
+        if path_ownership != public {
+            record.source = PRIVATE_SOURCE.into();
+            let file = self.create_file(tags, format_source_name(top).as_bytes(), 0o400, &source_path).await?;
+            let (gid, mode) = (Some(path_ownership.gid), Some(path_ownership.mode as u16));
+            match self.send_attribute_changes(file.inode, AttributeChanges { gid, mode, ..Default::default() }).await {
+                Err(Error::Namespace(NamespaceError::NotPermitted)) => {}
+                result => drop(result?),
+            }
+        }
+        let file = self.open_file(record_inode, OpenOptions::WRITE).await?;
+        let result =
+            file.replace_content(&serde_json::to_vec(&record).expect("a record has only strings and numbers")).await;
+        Ok(result.and(file.close().await)?)
     }
 
     async fn rename_tag(&self, tags: Inode, name: &str, new_name: &str) -> Result<(), Error> {
@@ -296,11 +378,16 @@ impl AdminClient {
 
     async fn remove_incomplete_tree(&self, tags: Inode, name: &str) -> Result<(), Error> {
         let top = self.read_live_file(self.lookup(tags, name.as_bytes()).await?.inode).await?;
-        match self.remove_file(tags, format_record_name(top.attributes.inode).as_bytes()).await {
-            Err(error) if error.is_not_found() => {}
-            result => result?,
+        let (inode, name) = (top.attributes.inode, Bytes::copy_from_slice(name.as_bytes()));
+        // The record names the creator for as long as the tree has any file.
+        self.remove_trees(inode, self.list_children(&top).await?, &Cell::default()).await?;
+        for file_name in [format_source_name(inode), format_record_name(inode)] {
+            match self.remove_file(tags, file_name.as_bytes()).await {
+                Err(error) if error.is_not_found() => {}
+                result => result?,
+            }
         }
-        self.remove_tree(tags, Bytes::copy_from_slice(name.as_bytes()), top).await.map(drop)
+        self.remove_name(tags, &name, &top).await
     }
 
     /// The BLAKE3 hash of the path, type, owner, group, mode and extended attributes of everything in the tree `top`. For a file

@@ -14,6 +14,8 @@ use crate::AdminClient;
 
 /// The directories that a traversal reads at once.
 pub(super) const DIRECTORY_CONCURRENCY: usize = 16;
+/// The calls for single files that one directory has in flight.
+pub(super) const FILE_CONCURRENCY: usize = 8;
 
 #[derive(Clone, Copy, Debug)]
 enum FileId {
@@ -60,6 +62,13 @@ fn ignore_deleted<T>(id: FileId, result: Result<T, Error>) -> Result<Option<T>, 
     }
 }
 
+pub(super) fn ignore_absent<T>(result: Result<T, Error>) -> Result<Option<T>, Error> {
+    match result {
+        Err(Error::Namespace(NamespaceError::NotFound | NamespaceError::NotDirectory)) => Ok(None),
+        result => result.map(Some),
+    }
+}
+
 impl AdminClient {
     /// The file whose path from the root has `names`, in `snapshot` or else in the live tree. It follows no symlink.
     pub async fn find_tree_file(
@@ -67,34 +76,26 @@ impl AdminClient {
         snapshot: Option<&Snapshot>,
         names: &[Bytes],
     ) -> Result<Option<TreeFile>, Error> {
-        let find_file = async {
-            let Some(snapshot) = snapshot else {
-                let mut inode = Inode::ROOT;
-                for name in names {
-                    inode = expect_reply!(
-                        self.send_call(Call::Lookup { parent: inode, name: name.clone() }).await?,
-                        Entry
-                    )?
-                    .inode;
-                }
-                return self.read_live_file(inode).await;
-            };
-            self.read_snapshot_path(snapshot, Inode::ROOT, names).await
-        };
-        match find_file.await {
-            Err(Error::Namespace(NamespaceError::NotFound | NamespaceError::NotDirectory)) => Ok(None),
-            result => result.map(Some),
-        }
+        let Some(snapshot) = snapshot else { return self.find_live_file(Inode::ROOT, names).await };
+        let read_file =
+            async { self.read_snapshot_tree_file(self.resolve_snapshot_path(snapshot, names).await?.reference).await };
+        ignore_absent(read_file.await)
     }
 
-    /// The file at `names` below the state of the live `directory` in `snapshot`.
-    pub(super) async fn read_snapshot_path(
-        &self,
-        snapshot: &Snapshot,
-        directory: Inode,
-        names: &[Bytes],
-    ) -> Result<TreeFile, Error> {
-        let reference = self.resolve_snapshot_path_below(snapshot, directory, names).await?.reference;
+    /// The file at `names` below `directory`. It follows no symlink.
+    pub(super) async fn find_live_file(&self, directory: Inode, names: &[Bytes]) -> Result<Option<TreeFile>, Error> {
+        let read_file = async {
+            let mut inode = directory;
+            for name in names {
+                let call = Call::Lookup { parent: inode, name: name.clone() };
+                inode = expect_reply!(self.send_call(call).await?, Entry)?.inode;
+            }
+            self.read_live_file(inode).await
+        };
+        ignore_absent(read_file.await)
+    }
+
+    pub(super) async fn read_snapshot_tree_file(&self, reference: SnapshotInode) -> Result<TreeFile, Error> {
         self.complete_file(FileId::Snapshot(reference), self.read_snapshot_file(reference, AccessMask::READ).await)
             .await
     }
@@ -105,18 +106,24 @@ impl AdminClient {
 
     /// `result` is that of reading the file `id`.
     async fn complete_file(&self, id: FileId, result: Result<SourceFile, Error>) -> Result<TreeFile, Error> {
-        let attributes = match (result, id) {
-            (Ok(SourceFile { attributes, content, xattrs }), _) => {
-                return Ok(TreeFile { id, attributes, contents: Some((content, xattrs)) });
-            }
-            (Err(error), _) if error != Error::Namespace(NamespaceError::AccessDenied) => return Err(error),
-            (_, FileId::Snapshot(reference)) => self.read_snapshot_file(reference, AccessMask::NONE).await?.attributes,
-            (_, FileId::Live(inode)) => expect_reply!(
-                self.send_call(Call::GetAttributes { inode, combine_partitions: false }).await?,
-                Attributes
-            )?,
+        let (attributes, contents) = match result {
+            Ok(SourceFile { attributes, content, xattrs }) => (Some(attributes), Some((content, xattrs))),
+            Err(Error::Namespace(NamespaceError::AccessDenied)) => (None, None),
+            Err(error) => return Err(error),
         };
-        Ok(TreeFile { id, attributes, contents: None })
+        let attributes = match (attributes, id) {
+            (Some(attributes), FileId::Snapshot(_)) => attributes,
+            // The times that were read of a live split directory are only those of one partition.
+            (Some(attributes), FileId::Live(_)) if !attributes.is_split => attributes,
+            (None, FileId::Snapshot(reference)) => {
+                self.read_snapshot_file(reference, AccessMask::NONE).await?.attributes
+            }
+            (_, FileId::Live(inode)) => {
+                let call = Call::GetAttributes { inode, combine_partitions: true };
+                expect_reply!(self.send_call(call).await?, Attributes)?
+            }
+        };
+        Ok(TreeFile { id, attributes, contents })
     }
 
     pub async fn list_children(&self, directory: &TreeFile) -> Result<BTreeMap<Bytes, TreeFile>, Error> {

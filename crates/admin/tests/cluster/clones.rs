@@ -4,10 +4,10 @@ use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use futures_util::future::join_all;
-use pandofs_admin::{AdminClient, CopyReport};
+use pandofs_admin::{AdminClient, CopyReport, ExistingNames};
 use pandofs_client::{AttributeChanges, Client, Credentials, FileKind, Inode, NamespaceError, XattrMode};
 use pandofs_fsck::check_cluster;
-use pandofs_protocol::{Call, Reply, mode_bits};
+use pandofs_protocol::{Call, Reply, Snapshot, mode_bits};
 
 use crate::fixture::{AUSTIN, MUNICH, get_received_bytes, list_names, run_test};
 
@@ -19,6 +19,16 @@ pub fn split_path(path: &str) -> Vec<Bytes> {
 
 pub async fn clone_path(client: &Client, source: &str, target: &str) -> CopyReport {
     AdminClient::new(client).clone_tree(Inode::ROOT, &split_path(source), &split_path(target)).await.unwrap()
+}
+
+pub async fn restore_path(
+    client: &AdminClient,
+    snapshot: &Snapshot,
+    names: &[Bytes],
+    existing_names: ExistingNames,
+) -> CopyReport {
+    let source = client.find_snapshot_source(snapshot, names).await.unwrap().unwrap();
+    client.copy_tree(source, client.find_copy_target(names).await.unwrap().unwrap(), existing_names).await.unwrap()
 }
 
 /// All that `cp -a` preserves, by the path relative to `top`.
@@ -182,8 +192,7 @@ fn the_owner_restores_the_extended_attributes_of_a_read_only_file() {
         let expected = describe_tree(&user, "f").await;
         user.set_xattr(inode, b"user.a", "1".into(), XattrMode::Create).await.unwrap();
         user.set_attributes(inode, AttributeChanges { mode: Some(0o444), ..Default::default() }).await.unwrap();
-        let source = user.find_tree_file(Some(&snapshot), &split_path("f")).await.unwrap().unwrap();
-        assert_eq!(user.copy_tree(source, &split_path("f"), false).await.unwrap().failures, []);
+        assert_eq!(restore_path(&user, &snapshot, &split_path("f"), ExistingNames::Replace).await.failures, []);
         assert_eq!(describe_tree(&user, "f").await, expected);
     });
 }

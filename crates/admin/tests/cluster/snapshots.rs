@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures_util::future::{join_all, select};
-use pandofs_admin::{AdminClient, recover_lost_files};
+use pandofs_admin::{AdminClient, ExistingNames, recover_lost_files};
 use pandofs_chunks::ChunkError;
 use pandofs_client::{AccessMask, AttributeChanges, Client, Credentials, Error, FileKind, Inode, NamespaceError};
 use pandofs_progress::{get_site_position, retire_sites, wait_for_merges};
@@ -16,6 +16,7 @@ use pandofs_runtime_sim::LinkConditions;
 use pandofs_server::NodeOptions;
 use pandofs_transport::{ShardId, SiteId};
 
+use crate::clones::restore_path;
 use crate::fixture::{
     AUSTIN, COLLECTION_TIME, Fixture, MUNICH, rename_path, run_test, run_test_with_options, run_test_with_sites,
 };
@@ -145,8 +146,7 @@ fn a_snapshot_is_unchanged_by_splits_collection_restarts_wipes_and_partitions() 
         check_sites("after each node was wiped").await;
 
         let snapshot = get_snapshot(&clients[1], "first").await;
-        let root = clients[1].find_tree_file(Some(&snapshot), &[]).await.unwrap().unwrap();
-        assert_eq!(clients[1].copy_tree(root, &[], true).await.unwrap().failures, []);
+        assert_eq!(restore_path(&clients[1], &snapshot, &[], ExistingNames::ReplaceOrDelete).await.failures, []);
         cluster.simulation.heal_network();
         cluster.wait_for_replication().await;
         clients[0].create_snapshot("restored", None).await.unwrap();
@@ -475,10 +475,11 @@ fn restoring_into_a_split_directory_needs_no_round_trip_for_each_file() {
         assert!(fixture.create_client(AUSTIN).get_attributes(directory).await.unwrap().is_split);
         // This client has yet to learn of the split.
         let client = fixture.create_admin(AUSTIN);
-        let root = client.find_tree_file(Some(&snapshot), &[]).await.unwrap().unwrap();
+        let root = client.find_snapshot_source(&snapshot, &[]).await.unwrap().unwrap();
+        let target = client.find_copy_target(&[]).await.unwrap().unwrap();
         simulation.set_lan_conditions(LinkConditions::with_delay(Duration::from_millis(5), Duration::ZERO));
         let start = simulation.get_time();
-        assert_eq!(client.copy_tree(root, &[], false).await.unwrap().file_count, 400);
+        assert_eq!(client.copy_tree(root, target, ExistingNames::Replace).await.unwrap().file_count, 400);
         let duration = simulation.get_time() - start;
         assert!(duration < Duration::from_secs(1), "{duration:?}");
     });

@@ -184,6 +184,11 @@ impl Client {
         self.wait_for_barrier(Barrier::new(Goal::AllFiles).with_all_sessions()).await
     }
 
+    /// Like [`Self::commit_all`], but it skips the stalled files that this user has not had open.
+    pub async fn commit_for_user(&self) -> Result<(), Error> {
+        self.wait_for_barrier(Barrier::for_change(Some(self.credentials.uid)).with_all_sessions()).await
+    }
+
     /// Saves the edits on which a rename by this user would depend.
     pub async fn sync_earlier_edits(&self) -> Result<(), Error> {
         self.wait_for_barrier(Barrier::for_change(Some(self.credentials.uid))).await

@@ -97,7 +97,7 @@ impl PendingCall {
 /// Calls of one kind need the same quorums beside that of their own shard.
 fn classify_call(call: &Call) -> u8 {
     match call {
-        Call::MakeDirectory { .. } | Call::RemoveDirectory { .. } => 3,
+        Call::MakeDirectory { .. } | Call::RemoveDirectory { .. } | Call::ReplaceEntry(_) => 3,
         Call::Rename(_) | Call::Link { .. } => 2,
         _ => call.is_mutation().into(),
     }

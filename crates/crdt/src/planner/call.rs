@@ -105,6 +105,8 @@ pub enum Call {
     },
     /// Gives all names of a regular file to a new inode, and empties the old one.
     ReplaceFile(super::FileReplacement),
+    /// A `MakeDirectory`, `CreateFile` or `LinkFile` that removes the entry at its location, as a rename would.
+    ReplaceEntry(Box<Call>),
 }
 
 #[derive(Clone, Copy, Debug)]

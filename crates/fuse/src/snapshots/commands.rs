@@ -3,13 +3,14 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use pandofs_admin::{CopyReport, TreeChange};
-use pandofs_client::{Error, Inode, NamespaceError};
+use pandofs_admin::{CopyReport, ExistingNames, TreeDiff, TreeFile};
+use pandofs_client::{Error, FileKind, Inode, NamespaceError};
 use pandofs_progress::format_site_name;
 use pandofs_protocol::{SNAPSHOT_DIRECTORY_NAME, Snapshot, SnapshotKind, SnapshotStatus, find_snapshot};
 use serde::{Deserialize, Serialize};
 
 use crate::context::Context;
+use crate::control::OUTDATED_COMMAND_MESSAGE;
 
 #[derive(Serialize, Deserialize)]
 pub enum SnapshotCommand {
@@ -21,6 +22,8 @@ pub enum SnapshotCommand {
     Delete {
         name: String,
     },
+    OutdatedDiff(Vec<Bytes>, String, Option<String>),
+    OutdatedRestore(Vec<Bytes>, String, Vec<Bytes>, bool),
     /// Without `to`, it compares with the live tree.
     Diff {
         path: Vec<Bytes>,
@@ -32,6 +35,8 @@ pub enum SnapshotCommand {
         from: String,
         target: Vec<Bytes>,
         deletes_others: bool,
+        /// The path and the content of each symlink that the resolution of `path` has followed.
+        followed_links: Vec<(Vec<Bytes>, Bytes)>,
     },
 }
 
@@ -39,10 +44,7 @@ pub enum SnapshotCommand {
 pub enum SnapshotOutput {
     /// Those that were created, listed or deleted, with the names of their origins.
     Snapshots(Vec<(SnapshotStatus, String)>),
-    Changes {
-        changes: Vec<TreeChange>,
-        unreadable_paths: Vec<Bytes>,
-    },
+    Changes(TreeDiff),
     Restored {
         report: CopyReport,
         undo_snapshot: Option<String>,
@@ -73,6 +75,10 @@ pub enum SnapshotFailure {
     ReadOnlyMount,
     #[error("{0}")]
     Call(String),
+    #[error(
+        "the path leads through the symbolic link {0:?}, which was different or absent in the snapshot; give the path without that link"
+    )]
+    ChangedLink(String),
 }
 
 impl From<Error> for SnapshotFailure {
@@ -95,9 +101,12 @@ impl Context {
         let client = self.get_admin_client();
         let snapshots = match command {
             SnapshotCommand::List => client.list_snapshot_statuses().await?,
+            SnapshotCommand::OutdatedDiff(..) | SnapshotCommand::OutdatedRestore(..) => {
+                return Err(SnapshotFailure::Call(OUTDATED_COMMAND_MESSAGE.into()));
+            }
             SnapshotCommand::Diff { path, from, to } => {
                 if to.is_none() {
-                    self.client.commit_all().await?;
+                    self.client.commit_for_user().await?;
                 }
                 let (names, from) = (self.resolve_names(directory, path).await?, self.find_named_snapshot(from).await?);
                 let to = if let Some(name) = to { Some(self.find_named_snapshot(name).await?) } else { None };
@@ -108,8 +117,7 @@ impl Context {
                 old.as_ref()
                     .or(new.as_ref())
                     .ok_or_else(|| explain_absence(&names, SnapshotFailure::MissingSource(from.definition.name)))?;
-                let (changes, unreadable_paths) = client.diff_trees(old, new).await?;
-                return Ok(SnapshotOutput::Changes { changes, unreadable_paths });
+                return Ok(SnapshotOutput::Changes(client.diff_trees(old, new).await?));
             }
             _ if self.mount.flags.is_read_only => return Err(SnapshotFailure::ReadOnlyMount),
             SnapshotCommand::Create { name, lifetime } => {
@@ -127,8 +135,11 @@ impl Context {
                 self.mount.snapshots.known_snapshots.take();
                 vec![status]
             }
-            SnapshotCommand::Restore { path, from, target, deletes_others } => {
+            SnapshotCommand::Restore { path, from, target, deletes_others, followed_links } => {
                 let (names, from) = (self.resolve_names(directory, path).await?, self.find_named_snapshot(from).await?);
+                for (path, content) in followed_links {
+                    self.check_followed_link(&from, &self.resolve_names(directory, path).await?, &content).await?;
+                }
                 return self
                     .restore_tree(&from, &names, &self.resolve_names(directory, target).await?, deletes_others)
                     .await;
@@ -151,26 +162,48 @@ impl Context {
         deletes_others: bool,
     ) -> Result<SnapshotOutput, SnapshotFailure> {
         let (client, mut undo_snapshot) = (self.get_admin_client(), None);
-        let source = client.find_tree_file(Some(from), names).await?;
+        let source = client.find_snapshot_source(from, names).await?;
         let source = source
             .ok_or_else(|| explain_absence(names, SnapshotFailure::MissingSource(from.definition.name.clone())))?;
-        client
-            .find_tree_file(None, &target[..target.len().saturating_sub(1)])
-            .await?
-            .ok_or_else(|| explain_absence(target, SnapshotFailure::MissingParent))?;
-        if let Some(existing) = client.find_tree_file(None, target).await? {
-            if existing.is_directory() && !source.is_directory() && target != names {
+        self.client.commit_for_user().await?;
+        let location = client.find_copy_target(target).await?;
+        let location = location.ok_or_else(|| explain_absence(target, SnapshotFailure::MissingParent))?;
+        if let Some(existing) = &location.existing {
+            if existing.is_directory() && !source.file.is_directory() && target != names {
                 return Err(SnapshotFailure::TargetIsDirectory);
             }
-            self.client.commit_all().await?;
             undo_snapshot = Some(client.create_undo_snapshot().await?.definition.name);
         }
-        Ok(SnapshotOutput::Restored { report: client.copy_tree(source, target, deletes_others).await?, undo_snapshot })
+        let existing_names = if deletes_others { ExistingNames::ReplaceOrDelete } else { ExistingNames::Replace };
+        Ok(SnapshotOutput::Restored {
+            report: client.copy_tree(source, location, existing_names).await?,
+            undo_snapshot,
+        })
+    }
+
+    /// Fails unless `snapshot` has a symlink with `content` at `names`. Otherwise the user's path meant another file then.
+    async fn check_followed_link(
+        &self,
+        snapshot: &Snapshot,
+        names: &[Bytes],
+        content: &Bytes,
+    ) -> Result<(), SnapshotFailure> {
+        match self.get_admin_client().find_tree_file(Some(snapshot), names).await? {
+            Some(TreeFile { attributes, contents: Some((former_content, _)), .. })
+                if attributes.kind == FileKind::Symlink && former_content == content =>
+            {
+                Ok(())
+            }
+            _ => Err(explain_absence(
+                names,
+                SnapshotFailure::ChangedLink(String::from_utf8_lossy(&names.join(&b'/')).into()),
+            )),
+        }
     }
 
     /// The snapshot includes the unsaved edits of this mount.
     async fn take_snapshot(&self, name: String, lifetime: Option<Duration>) -> Result<Snapshot, SnapshotFailure> {
-        self.client.commit_all().await?;
+        self.client.commit_for_user().await?;
         self.mount.snapshots.known_snapshots.take();
         match self.get_admin_client().create_snapshot(&name, lifetime).await {
             Err(Error::Namespace(NamespaceError::AlreadyExists)) => Err(SnapshotFailure::DuplicateName(name)),

@@ -180,7 +180,9 @@ impl Context {
             .map(|(name, number)| (name.into(), number, FileKind::Directory));
         let mut listing = Listing { entries: entries.into(), next_cursor: Some(NameHash::START) };
         // The first page checks the permission.
-        self.extend_listing(node, &mut listing, NameHash::START).await?;
+        if let SnapshotNode::File(_) = node {
+            self.extend_listing(node, &mut listing, NameHash::START).await?;
+        }
         Ok(Box::new(move || (self.mount.snapshots.listings.insert(Mutex::new(listing)), FopenFlags::empty())))
     }
 
@@ -192,6 +194,12 @@ impl Context {
     ) -> Result<(Vec<(Bytes, u64, FileKind)>, u64), Failure> {
         let (node, listing) = (self.resolve_snapshot_node(id).await?, self.mount.snapshots.listings.get(handle)?);
         let mut listing = listing.lock().await;
+        // `rewinddir` gets the current snapshots. The first two entries are `.` and `..`.
+        if offset == 0 && !matches!(node, SnapshotNode::File(_)) {
+            listing.entries.truncate(2);
+            listing.next_cursor = Some(NameHash::START);
+            self.extend_listing(node, &mut listing, NameHash::START).await?;
+        }
         while let Some(cursor) = listing.next_cursor.filter(|_| listing.entries.len() as u64 <= offset) {
             self.extend_listing(node, &mut listing, cursor).await?;
         }

@@ -173,7 +173,7 @@ fn preserve_ownership(user: &User, kind: FileKind, created: Ownership, source: O
     let authorize =
         |changes: AttributeChanges| user.authorize_changes(created, kind, &changes, Default::default()).ok();
     let ownership =
-        AttributeChanges::list_preserving_changes(source).into_iter().find_map(|each| authorize(each)?.ownership);
+        AttributeChanges::list_preserving_changes(source, kind).into_iter().find_map(|each| authorize(each)?.ownership);
     let ownership = ownership.unwrap_or(created);
     if kind == FileKind::Symlink { Ownership { mode: created.mode, ..ownership } } else { ownership }
 }

@@ -38,7 +38,7 @@ impl Slot {
 
 impl Mutation<'_, '_> {
     pub(super) fn look_up_slot(&mut self, location: &Location) -> CallResult<Slot> {
-        let entry = self.read_visible_entry(location)?;
+        let entry = self.read_visible_entry(location)?.filter(|_| !self.is_replacing);
         let partition = self.lock_partition(location.parent, NameHash::compute(&location.name))?;
         let fileset = partition.header.get_fileset();
         let shard = partition.header.is_visible().then_some(partition.shard).ok_or(Error::NotFound)?;
@@ -54,7 +54,9 @@ impl Mutation<'_, '_> {
         }
         slot.check_insertable(self.user)?;
         self.check_writer(slot.fileset)?;
-        self.check_directory_quota(slot.fileset, self.user.get_uid())?;
+        if !self.is_replacing {
+            self.check_directory_quota(slot.fileset, self.user.get_uid())?;
+        }
         self.insert_directory(
             location,
             self.user.create_ownership(slot.directory, FileKind::Directory, mode),
@@ -207,7 +209,7 @@ impl Mutation<'_, '_> {
     }
 
     /// Checks that `expected`, if any, is the inode of `slot`, or a member of its union.
-    fn check_inode(&mut self, slot: &Slot, expected: Option<Inode>) -> CallResult<()> {
+    pub(super) fn check_inode(&mut self, slot: &Slot, expected: Option<Inode>) -> CallResult<()> {
         let is_match = match (slot.get_claim(), expected) {
             (_, None) => true,
             (Some(claim), Some(expected)) if claim.handle.is_some() => {
@@ -219,7 +221,7 @@ impl Mutation<'_, '_> {
     }
 
     /// Checks that the entry of `claim` can be removed, or replaced by one that is a directory if `is_directory`.
-    fn check_deletable(&mut self, slot: &Slot, claim: &Claim, is_directory: bool) -> CallResult<()> {
+    pub(super) fn check_deletable(&mut self, slot: &Slot, claim: &Claim, is_directory: bool) -> CallResult<()> {
         slot.check_writable(self.user)?;
         // The exclusive locks come first, because upgrading a shared one can deadlock.
         let members = (is_directory && claim.is_directory()).then(|| self.lock_members(claim.inode)).transpose()?;

@@ -18,6 +18,7 @@ mod file_locks;
 mod filesets;
 mod internal_calls;
 mod removed_directory;
+mod replacements;
 mod restrictions;
 mod revival;
 mod revived_parents;
@@ -106,6 +107,8 @@ struct Mutation<'a, 'b> {
     /// Set if the call can succeed only after these conflict copies are pinned.
     required_pins: &'a mut Vec<Location>,
     quota: &'a mut QuotaState,
+    /// Set once the entry at the name of the call's creation is known to be removable. That name then counts as unused.
+    is_replacing: bool,
 }
 
 impl NamespaceService {
@@ -200,6 +203,7 @@ impl NamespaceService {
                 excerpt: None,
                 required_pins: &mut required_pins,
                 quota,
+                is_replacing: false,
             };
             let response = create_response(run(&mut mutation))?;
             if matches!(response, Response::Redirect(_)) {
@@ -233,6 +237,7 @@ impl Mutation<'_, '_> {
         match call {
             Call::Create(create) => self.create_file(create).map(Reply::File),
             Call::CreateFiles(request) => self.create_files(request).map(Reply::Inodes),
+            Call::ReplaceEntry(replacement) => self.replace_entry(replacement).map(|inode| Reply::Inodes(vec![inode])),
             Call::Restore(restore) => self.restore_file(restore).map(Reply::Attributes),
             Call::MakeDirectory { parent, name, mode } => {
                 self.make_directory(locate(parent, name), *mode).map(Reply::Attributes)
@@ -307,6 +312,7 @@ impl Mutation<'_, '_> {
             | Call::RemoveDirectory { parent, name, .. }
             | Call::Link { parent, name, .. }
             | Call::Rename(Rename { source_parent: parent, source_name: name, .. }) => (parent, name),
+            Call::ReplaceEntry(replacement) => (&replacement.parent, &replacement.name),
             Call::CreateFiles(batch) => (&batch.parent, &batch.files[0].name),
             _ => return Ok(()),
         };
@@ -354,21 +360,23 @@ impl Mutation<'_, '_> {
             site_names,
             get_origin: get_inode_origin,
         };
-        let mut plan = plan_call(self, &context, call).map_err(|error| match error {
-            PlanError::View(failure) => failure,
-            PlanError::NotFound => Error::NotFound.into(),
-            PlanError::AlreadyExists => Error::AlreadyExists.into(),
-            PlanError::MoveIntoDescendant => Error::MoveIntoDescendant.into(),
-            // A redirect records no reply, so the request can run again.
-            PlanError::TooManyPins(locations) => {
-                *self.required_pins = locations;
-                Failure::Redirect(Redirect::Topology)
-            }
-            PlanError::Inconsistent(inode) => {
-                tracing::error!("refusing {call:?}: the entries of inode {inode} are inconsistent with its record");
-                Error::Inconsistent.into()
-            }
-        })?;
+        let replacement = self.is_replacing.then(|| pandofs_crdt::Call::ReplaceEntry(Box::new(call.clone())));
+        let mut plan =
+            plan_call(self, &context, replacement.as_ref().unwrap_or(call)).map_err(|error| match error {
+                PlanError::View(failure) => failure,
+                PlanError::NotFound => Error::NotFound.into(),
+                PlanError::AlreadyExists => Error::AlreadyExists.into(),
+                PlanError::MoveIntoDescendant => Error::MoveIntoDescendant.into(),
+                // A redirect records no reply, so the request can run again.
+                PlanError::TooManyPins(locations) => {
+                    *self.required_pins = locations;
+                    Failure::Redirect(Redirect::Topology)
+                }
+                PlanError::Inconsistent(inode) => {
+                    tracing::error!("refusing {call:?}: the entries of inode {inode} are inconsistent with its record");
+                    Error::Inconsistent.into()
+                }
+            })?;
         self.apply_filesets(call, &mut plan)?;
         self.keep_union_access(&mut plan)?;
         self.repeat_restrictions(&mut plan)?;

@@ -18,7 +18,8 @@ use crate::tree_path::TreePath;
 pub struct CloneCommand {
     /// A file or directory on a mount, or in one of its snapshots. A symbolic link is copied as such
     source: PathBuf,
-    /// A new name on the same mount, or a directory in which the copy gets the name of SOURCE
+    /// A new name on the same mount, or a directory in which the copy gets the name of SOURCE. With `SOURCE/.`, the directory
+    /// itself gets the entries of SOURCE
     target: PathBuf,
     /// Print the result as JSON
     #[arg(long)]
@@ -27,9 +28,16 @@ pub struct CloneCommand {
 
 impl CloneCommand {
     pub fn run(self) -> Result<()> {
-        let source = TreePath::resolve_existing(&self.source, "SOURCE")?;
+        TreePath::check_existence(&self.source, "SOURCE")?;
+        let source = TreePath::resolve_for_change(&self.source, false)?;
         let mut target_path = self.target.clone();
         if target_path.is_dir() {
+            let last_name =
+                self.source.as_os_str().as_encoded_bytes().rsplit(|&byte| byte == b'/').find(|name| !name.is_empty());
+            // As for `cp`, SOURCE then stands for its entries.
+            if matches!(last_name, Some(b"." | b"..")) {
+                return self.clone_into(&source, TreePath::resolve_for_change(&target_path, true)?, true);
+            }
             target_path.extend(self.source.file_name().or(source.path.file_name()));
         } else if target_path.as_os_str().as_encoded_bytes().ends_with(b"/")
             && !self.source.symlink_metadata()?.is_dir()
@@ -37,14 +45,17 @@ impl CloneCommand {
             bail!(UsageError(format!("TARGET {target_path:?} ends with a slash, but is not a directory")));
         }
         ensure!(target_path.symlink_metadata().is_err(), "{target_path:?} exists, and a clone overwrites nothing");
-        let target = TreePath::resolve(&target_path)?;
+        self.clone_into(&source, TreePath::resolve_for_change(&target_path, false)?, false)
+    }
+
+    fn clone_into(&self, source: &TreePath, target: TreePath, fills_directory: bool) -> Result<()> {
         let parent = target.path.parent().context("the target has no parent")?;
-        TreePath::resolve_existing(parent, "the parent of TARGET")?;
+        TreePath::check_existence(parent, "the parent of TARGET")?;
         if target.path.starts_with(&source.path) {
             bail!(UsageError(format!("TARGET {:?} is inside SOURCE {:?}", self.target, self.source)));
         }
-        let (source_names, target_names) = (source.list_names(&source)?, source.list_names(&target)?);
-        let report = source.query_mount(|mount| mount.clone_tree(source_names, target_names))?;
+        let (source_names, target_names) = (source.list_names(source)?, source.list_names(&target)?);
+        let report = source.query_mount(|mount| mount.clone_tree(source_names, target_names, fills_directory))?;
         let report = report.map_err(anyhow::Error::msg).with_context(|| format!("cannot clone {:?}", self.source))?;
         print_copy_report(parent, "Cloned", report, None, self.json)
     }

@@ -21,8 +21,8 @@ use crate::tree_path::TreePath;
 pub enum TagCommand {
     /// Make an immutable copy of a directory at /.tags/NAME, which is identical at all sites
     ///
-    /// The copy has the state of one instant, and shares all file data with its source. It keeps the modes of its source, but
-    /// the directories above that no longer protect it.
+    /// The copy has the state of one instant, and shares all file data with its source. It keeps the modes of its source, except
+    /// that its top excludes the users who could not reach the source.
     #[command(after_help = "Example:\n  pandofs tag create tapeout-b0 /mnt/pandofs/projects/kaveri")]
     Create {
         #[arg(value_parser = parse_name)]
@@ -109,7 +109,8 @@ fn print_tag(mut rows: Vec<TagRow>, is_json: bool, describe: fn(&TagRow) -> Stri
 
 impl MountArguments {
     fn query_tags(&self, request: TagRequest) -> Result<Vec<TagRow>> {
-        query_tags(&TreePath::resolve_existing(&self.path, "PATH")?, request)
+        TreePath::check_existence(&self.path, "PATH")?;
+        query_tags(&TreePath::resolve(&self.path)?, request)
     }
 }
 
@@ -118,8 +119,8 @@ impl TagCommand {
         match self {
             Self::Create { name, directory, json } => {
                 // The tag of a symbolic link to a directory is that of the directory.
-                let tree =
-                    TreePath::resolve_existing(directory.canonicalize().as_ref().unwrap_or(&directory), "DIRECTORY")?;
+                TreePath::check_existence(&directory, "DIRECTORY")?;
+                let tree = TreePath::resolve_for_change(&directory, true)?;
                 if !tree.path.is_dir() {
                     bail!(UsageError(format!("DIRECTORY {directory:?} is not a directory")));
                 }

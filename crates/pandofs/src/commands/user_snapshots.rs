@@ -8,16 +8,19 @@ use anyhow::{Context, Result, bail, ensure};
 use clap::{Args, Subcommand};
 use indicatif::HumanBytes;
 use nix::unistd::{Uid, User};
-use pandofs_admin::{CopyReport, TreeChange};
+use pandofs_admin::{CopyReport, TreeChange, TreeDiff};
 use pandofs_client::FileTime;
 use pandofs_fuse::{SnapshotCommand, SnapshotOutput};
 use pandofs_protocol::{MAX_SNAPSHOT_NAME_BYTES, SnapshotKind, SnapshotStatus, validate_snapshot_name};
 use serde::Serialize;
-use serde_json::json;
+use serde_json::{Value, json};
 
 use crate::mounted_path::to_path;
-use crate::output::{escape_path, format_table, format_time, print_json, print_line};
+use crate::output::{escape_path, format_table, format_time, print_json, print_json_array, print_line};
 use crate::tree_path::TreePath;
+
+const RESTRICTION_MESSAGE: &str =
+    "it has a narrower mode or another owner than its source, which is below a private directory";
 
 #[derive(Subcommand)]
 pub enum UserSnapshotCommand {
@@ -56,8 +59,8 @@ pub enum UserSnapshotCommand {
     },
     /// Bring back a file or tree from a snapshot, also a deleted one, without copying its data
     ///
-    /// If the target exists, the command first takes a snapshot from which you can undo it for one day. It is not atomic, and can be
-    /// repeated after an interruption.
+    /// If the target exists, the command first takes a snapshot from which you can undo it for one day. Each path changes in
+    /// one step, and you can repeat the command after an interruption.
     #[command(after_help = "Example:\n  pandofs snapshot restore /mnt/pandofs/project --from before-cleanup")]
     Restore {
         /// The path that the file or tree had in the snapshot
@@ -206,10 +209,13 @@ impl UserSnapshotCommand {
                 print_output(&tree.path, output.with_context(|| format!("cannot compare {:?}", tree.path))?, json)
             }
             Self::Restore { path, from, to, delete: deletes_others, json } => {
-                let (tree, target_tree) = (TreePath::resolve(&path)?, TreePath::resolve(to.as_ref().unwrap_or(&path))?);
-                let (path, target) = (tree.list_names(&tree)?, tree.list_names(&target_tree)?);
+                let tree = TreePath::resolve_for_change(&path, false)?;
+                let other_tree = to.map(|path| TreePath::resolve_for_change(&path, false)).transpose()?;
+                let (target_tree, followed_links) = (other_tree.as_ref().unwrap_or(&tree), tree.list_followed_links());
+                let (path, target) = (tree.list_names(&tree)?, tree.list_names(target_tree)?);
                 let target_path = &target_tree.path;
-                let output = run_command(&tree, SnapshotCommand::Restore { path, from, target, deletes_others });
+                let output =
+                    run_command(&tree, SnapshotCommand::Restore { path, from, target, deletes_others, followed_links });
                 let parent = target_path.parent().filter(|_| target_path != tree.get_top()).unwrap_or(target_path);
                 print_output(parent, output.with_context(|| format!("cannot restore {:?}", tree.path))?, json)
             }
@@ -222,9 +228,9 @@ fn print_output(base: &Path, output: SnapshotOutput, is_json: bool) -> Result<()
     let get_path = |relative: &[u8]| PathBuf::from_iter(base.iter().chain(to_path(relative)));
     match output {
         SnapshotOutput::Snapshots(_) => bail!("the mount has returned snapshots instead of paths"),
-        SnapshotOutput::Changes { changes, unreadable_paths } => {
-            print_changes(&changes, get_path, is_json)?;
-            let paths = Vec::from_iter(unreadable_paths.iter().map(|path| get_path(path)));
+        SnapshotOutput::Changes(diff) => {
+            print_changes(&diff, get_path, is_json)?;
+            let paths = Vec::from_iter(diff.unreadable_paths.iter().map(|&path| get_path(&diff.format_path(path))));
             ensure!(paths.is_empty(), "permission denied, so these directories were not compared: {paths:?}");
         }
         SnapshotOutput::Restored { report, undo_snapshot } => {
@@ -238,20 +244,23 @@ fn print_output(base: &Path, output: SnapshotOutput, is_json: bool) -> Result<()
 pub fn print_copy_report(
     base: &Path,
     verb: &str,
-    CopyReport { file_count, byte_count, deleted_count, failures }: CopyReport,
+    CopyReport { file_count, byte_count, deleted_count, failures, restricted_paths }: CopyReport,
     undo_snapshot: Option<String>,
     is_json: bool,
 ) -> Result<()> {
     let get_path = |relative: &[u8]| PathBuf::from_iter(base.iter().chain(to_path(relative)));
     if is_json {
         let failures = Vec::from_iter(
-            failures.iter().map(|(path, error)| json!({ "path": get_path(path).to_string_lossy(), "error": error })),
+            failures.iter().map(|(path, error)| add_path(json!({ "error": error }), "path", &get_path(path))),
         );
+        let restricted =
+            Vec::from_iter(restricted_paths.iter().map(|path| add_path(json!({}), "path", &get_path(path))));
         print_json(
-            &json!({ "file_count": file_count, "byte_count": byte_count, "deleted_count": deleted_count, "undo_snapshot": undo_snapshot, "failures": failures }),
+            &json!({ "file_count": file_count, "byte_count": byte_count, "deleted_count": deleted_count, "undo_snapshot": undo_snapshot, "failures": failures, "restricted": restricted }),
         )?;
     } else {
-        for (path, error) in &failures {
+        let restrictions = restricted_paths.iter().map(|path| (path, RESTRICTION_MESSAGE));
+        for (path, error) in restrictions.chain(failures.iter().map(|(path, error)| (path, &error[..]))) {
             print_line(format!("{}: {error}", escape_path(get_path(path).as_os_str().as_bytes())))?;
         }
         let deletions = if deleted_count > 0 { format!(", and deleted {deleted_count} names") } else { String::new() };
@@ -266,20 +275,27 @@ pub fn print_copy_report(
     Ok(())
 }
 
-fn print_changes(changes: &[TreeChange], get_path: impl Fn(&[u8]) -> PathBuf, is_json: bool) -> Result<()> {
-    if is_json {
-        let format_path = |path: &[u8]| get_path(path).to_string_lossy().into_owned();
-        let describe = |TreeChange { path, kind, old_path, size }: &TreeChange| json!({ "path": format_path(path), "change": kind, "old_path": old_path.as_deref().map(format_path), "size": size });
-        return print_json(&Vec::from_iter(changes.iter().map(describe)));
+/// Sets `field` of `object`. If `path` is not UTF-8, `FIELD_hex` has its exact bytes.
+fn add_path(mut object: Value, field: &str, path: &Path) -> Value {
+    object[field] = path.to_string_lossy().into();
+    if path.to_str().is_none() {
+        object[format!("{field}_hex")] =
+            String::from_iter(path.as_os_str().as_bytes().iter().map(|byte| format!("{byte:02x}"))).into();
     }
-    changes.iter().try_for_each(|TreeChange { path, kind, old_path, .. }| {
-        let source =
-            old_path.as_ref().map(|old_path| format!("{} -> ", escape_path(get_path(old_path).as_os_str().as_bytes())));
-        print_line(format!(
-            "{:<10}  {}{}",
-            format!("{kind:?}").to_lowercase(),
-            source.unwrap_or_default(),
-            escape_path(get_path(path).as_os_str().as_bytes())
-        ))
+    object
+}
+
+fn print_changes(diff: &TreeDiff, get_path: impl Fn(&[u8]) -> PathBuf, is_json: bool) -> Result<()> {
+    let get_path = |path| get_path(&diff.format_path(path));
+    if is_json {
+        return print_json_array(diff.changes.iter().map(|&TreeChange { path, kind, old_path, size }| {
+            let object = add_path(json!({ "change": kind, "old_path": null, "size": size }), "path", &get_path(path));
+            old_path.into_iter().fold(object, |object, old_path| add_path(object, "old_path", &get_path(old_path)))
+        }));
+    }
+    let format_path = |path| escape_path(get_path(path).as_os_str().as_bytes());
+    diff.changes.iter().try_for_each(|&TreeChange { path, kind, old_path, .. }| {
+        let source = old_path.map(|old_path| format!("{} -> ", format_path(old_path))).unwrap_or_default();
+        print_line(format!("{:<10}  {source}{}", format!("{kind:?}").to_lowercase(), format_path(path)))
     })
 }

@@ -6,19 +6,23 @@ use std::fs::{self, File, Metadata};
 use std::io::{self, BufRead, BufReader};
 use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::MetadataExt;
-use std::path::{Path, PathBuf};
+use std::path::Path;
 
-use anyhow::{Result, bail, ensure};
+use anyhow::{Result, anyhow, bail, ensure};
 use pandofs_crdt::{Inode, format_conflict_name};
 use pandofs_fuse::MountControl;
-use rustix::fs::{CWD, RenameFlags, lgetxattr, llistxattr, renameat_with};
+use rustix::fs::{lgetxattr, llistxattr};
 
+use super::entry::{Directory, Entry};
 use crate::mounted_path::to_path;
 use crate::output::{escape_path, print_line};
 
 const COMPARISON_BUFFER_BYTES: usize = 1 << 20;
 /// The kernel's limit on the value of an extended attribute, and on the list of their names.
 const MAX_XATTR_BYTES: usize = 1 << 16;
+
+const FILESET_MESSAGE: &str = "they are in different filesets, between which nothing can be renamed; copy the entries with \
+    `pandofs clone FIRST/. SECOND`, and then delete the first directory";
 
 pub struct Merger<'a> {
     /// For the suffix of a differing file.
@@ -28,31 +32,37 @@ pub struct Merger<'a> {
 
 /// Two directories whose entries are being merged.
 struct DirectoryPair {
-    source: PathBuf,
-    target: PathBuf,
+    source_entry: Entry,
+    source: Directory,
+    target: Directory,
     remaining_names: Vec<OsString>,
     earlier_failure_count: usize,
 }
 
 impl Merger<'_> {
     /// A failure is printed and counted, so that it does not stop the other entries.
-    pub fn merge_path(&mut self, source: &Path, target: &Path) {
+    pub fn merge_path(&mut self, source: &Entry, target: &Entry) {
         let mut stack = Vec::new();
         let result = self.merge_entry(source, target, &mut stack);
-        self.report_failure(source, target, result);
+        self.report_failure(&source.get_path(), &target.get_path(), result);
         while let Some(mut pair) = stack.pop() {
             if let Some(name) = pair.remaining_names.pop() {
-                let (source, target) = (pair.source.join(&name), pair.target.join(&name));
+                let (source, target, index) = (pair.source.get_entry(&name), pair.target.get_entry(&name), stack.len());
                 stack.push(pair);
-                let result = self.merge_entry(&source, &target, &mut stack);
-                self.report_failure(&source, &target, result);
+                match self.merge_entry(&source, &target, &mut stack) {
+                    Err(error) if error.downcast_ref().map(io::Error::kind) == Some(io::ErrorKind::CrossesDevices) => {
+                        stack[index].remaining_names.clear();
+                        self.report_failure(&source.parent.path, &target.parent.path, Err(anyhow!(FILESET_MESSAGE)));
+                    }
+                    result => self.report_failure(&source.get_path(), &target.get_path(), result),
+                }
             } else if self.failure_count == pair.earlier_failure_count {
-                self.report_failure(&pair.source, &pair.target, remove_merged_directory(&pair.source, &pair.target));
+                self.report_failure(&pair.source.path, &pair.target.path, remove_merged_directory(&pair));
             }
         }
     }
 
-    fn report_failure(&mut self, source: &Path, target: &Path, result: Result<()>) {
+    pub fn report_failure(&mut self, source: &Path, target: &Path, result: Result<()>) {
         if let Err(error) = result {
             eprintln!("pandofs: cannot merge {source:?} into {target:?}: {error:#}");
             self.failure_count += 1;
@@ -60,52 +70,61 @@ impl Merger<'_> {
     }
 
     /// Two directories are only pushed on `stack`.
-    fn merge_entry(&self, source: &Path, target: &Path, stack: &mut Vec<DirectoryPair>) -> Result<()> {
-        match rename_exclusively(source, target) {
+    fn merge_entry(&self, source: &Entry, target: &Entry, stack: &mut Vec<DirectoryPair>) -> Result<()> {
+        match source.rename_exclusively(target) {
             Err(error) if error.kind() == io::ErrorKind::AlreadyExists => {}
             result => return Ok(result?),
         }
-        let (Some(parent), Some(name)) = (source.parent(), source.file_name()) else { bail!("the path has no parent") };
-        let control = MountControl(File::open(parent)?);
-        let source_token = control.get_change_token(name)?;
-        let (source_metadata, target_metadata) = (source.symlink_metadata()?, target.symlink_metadata()?);
+        let control = MountControl(File::open(source.parent.get_stable_path())?);
+        let source_token = control.get_change_token(&source.name)?;
+        let (source_metadata, target_metadata) = (source.read_metadata()?, target.read_metadata()?);
         if source_metadata.is_dir() && target_metadata.is_dir() {
-            ensure!(
-                !widens_access(&source_metadata, &target_metadata),
-                "the second directory is open to more users; first give both the same owner, group and mode"
-            );
-            ensure!(
-                !excludes_owner(&source_metadata, &target_metadata),
-                "the second directory is closed to the owner of the first; first give both the same owner, group and mode"
-            );
-            let remaining_names = fs::read_dir(source)?.map(|entry| Ok(entry?.file_name())).collect::<Result<_>>()?;
-            let (source, target, earlier_failure_count) = (source.into(), target.into(), self.failure_count);
-            stack.push(DirectoryPair { source, target, remaining_names, earlier_failure_count });
+            stack.push(self.open_pair(source, target)?);
             Ok(())
         } else if are_identical(source, &source_metadata, target, &target_metadata)? {
             let get_state = |each: &Metadata| (each.ino(), each.size(), each.ctime(), each.ctime_nsec());
             // Both were equal at this check. A later change of `target` counts as one that follows the merge.
             ensure!(
-                get_state(&target.symlink_metadata()?) == get_state(&target_metadata),
-                "{target:?} is being changed"
+                get_state(&target.read_metadata()?) == get_state(&target_metadata),
+                "{:?} is being changed",
+                target.get_path()
             );
-            match control.remove_unchanged_file(name, source_token) {
-                Err(error) if error.kind() == io::ErrorKind::ResourceBusy => bail!("{source:?} is being changed"),
+            match control.remove_unchanged_file(&source.name, source_token) {
+                Err(error) if error.kind() == io::ErrorKind::ResourceBusy => {
+                    bail!("{:?} is being changed", source.get_path())
+                }
                 result => Ok(result?),
             }
-        } else if source.parent() == target.parent() {
-            report_action("differs", source, None)
+        } else if source.parent.path == target.parent.path {
+            report_action("differs", &source.get_path(), None)
         } else {
             self.move_with_suffix(source, Inode(source_metadata.ino()), target)
         }
     }
 
-    fn move_with_suffix(&self, source: &Path, inode: Inode, target: &Path) -> Result<()> {
-        let name = target.file_name().unwrap_or_default().as_bytes();
+    /// The checks apply to the opened directories, whichever names those have later.
+    fn open_pair(&self, source_entry: &Entry, target_entry: &Entry) -> Result<DirectoryPair> {
+        let (source, target) = (source_entry.open_directory()?, target_entry.open_directory()?);
+        let (source_metadata, target_metadata) = (source.read_metadata()?, target.read_metadata()?);
+        ensure!(
+            !widens_access(&source_metadata, &target_metadata),
+            "the second directory is open to more users; first give both the same owner, group and mode"
+        );
+        ensure!(
+            !excludes_owner(&source_metadata, &target_metadata),
+            "the second directory is closed to the owner of the first; first give both the same owner, group and mode"
+        );
+        let names = fs::read_dir(source.get_stable_path())?.map(|entry| Ok(entry?.file_name()));
+        let (remaining_names, earlier_failure_count) = (names.collect::<Result<_>>()?, self.failure_count);
+        Ok(DirectoryPair { source_entry: source_entry.clone(), source, target, remaining_names, earlier_failure_count })
+    }
+
+    fn move_with_suffix(&self, source: &Entry, inode: Inode, target: &Entry) -> Result<()> {
         for ordinal in 1..u32::MAX {
-            let new_path = target.with_file_name(to_path(&format_conflict_name(name, self.site_name, inode, ordinal)));
-            match rename_exclusively(source, &new_path) {
-                Ok(()) => return report_action("differs", &new_path, None),
+            let name = format_conflict_name(target.name.as_bytes(), self.site_name, inode, ordinal);
+            let new_entry = target.parent.get_entry(to_path(&name));
+            match source.rename_exclusively(&new_entry) {
+                Ok(()) => return report_action("differs", &new_entry.get_path(), None),
                 Err(error) if error.kind() == io::ErrorKind::AlreadyExists => {}
                 Err(error) => return Err(error.into()),
             }
@@ -114,18 +133,18 @@ impl Merger<'_> {
     }
 }
 
-fn remove_merged_directory(source: &Path, target: &Path) -> Result<()> {
-    let target_xattrs = read_xattrs(target)?;
+fn remove_merged_directory(DirectoryPair { source_entry, source, target, .. }: &DirectoryPair) -> Result<()> {
+    let target_xattrs = read_xattrs(&target.get_stable_path())?;
     ensure!(
-        read_xattrs(source)?.iter().all(|(name, value)| target_xattrs.get(name) == Some(value)),
+        read_xattrs(&source.get_stable_path())?.iter().all(|(name, value)| target_xattrs.get(name) == Some(value)),
         "the first directory is now empty, but has extended attributes that the second lacks"
     );
-    fs::remove_dir(source)?;
-    report_action("merged", source, Some(target))
-}
-
-pub fn rename_exclusively(source: &Path, target: &Path) -> io::Result<()> {
-    Ok(renameat_with(CWD, source, CWD, target, RenameFlags::NOREPLACE)?)
+    ensure!(
+        source_entry.read_metadata()?.ino() == source.read_metadata()?.ino(),
+        "the first directory was renamed meanwhile"
+    );
+    fs::remove_dir(source_entry.get_stable_path())?;
+    report_action("merged", &source.path, Some(&target.path))
 }
 
 pub fn report_action(action: &str, path: &Path, target: Option<&Path>) -> Result<()> {
@@ -159,7 +178,7 @@ fn excludes_owner(source: &Metadata, target: &Metadata) -> bool {
 }
 
 /// Compares the type, mode, bytes and extended attributes, but not the times. The owners can differ if each can read both.
-fn are_identical(first: &Path, first_metadata: &Metadata, second: &Path, second_metadata: &Metadata) -> Result<bool> {
+fn are_identical(first: &Entry, first_metadata: &Metadata, second: &Entry, second_metadata: &Metadata) -> Result<bool> {
     let get_summary = |metadata: &Metadata| (metadata.mode(), metadata.size(), metadata.rdev());
     let read_bits = match (first_metadata.uid() == second_metadata.uid(), first_metadata.gid() == second_metadata.gid())
     {
@@ -170,14 +189,17 @@ fn are_identical(first: &Path, first_metadata: &Metadata, second: &Path, second_
     Ok(if get_summary(first_metadata) != get_summary(second_metadata) || read_bits & !first_metadata.mode() != 0 {
         false
     } else if first_metadata.is_file() {
-        read_xattrs(first)? == read_xattrs(second)? && have_equal_bytes(first, second)?
+        read_xattrs(&first.get_stable_path())? == read_xattrs(&second.get_stable_path())?
+            && have_equal_bytes(first, second)?
     } else {
-        !first_metadata.is_symlink() || first.read_link()?.as_os_str() == second.read_link()?.as_os_str()
+        !first_metadata.is_symlink()
+            || first.get_stable_path().read_link()?.as_os_str() == second.get_stable_path().read_link()?.as_os_str()
     })
 }
 
-fn have_equal_bytes(first: &Path, second: &Path) -> io::Result<bool> {
-    let open_reader = |path| File::open(path).map(|file| BufReader::with_capacity(COMPARISON_BUFFER_BYTES, file));
+fn have_equal_bytes(first: &Entry, second: &Entry) -> io::Result<bool> {
+    let open_reader =
+        |entry: &Entry| entry.open_file().map(|file| BufReader::with_capacity(COMPARISON_BUFFER_BYTES, file));
     let (mut first, mut second) = (open_reader(first)?, open_reader(second)?);
     loop {
         let (first_bytes, second_bytes) = (first.fill_buf()?, second.fill_buf()?);

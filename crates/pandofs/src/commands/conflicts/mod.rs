@@ -1,5 +1,6 @@
 //! `pandofs conflicts`.
 
+mod entry;
 mod list;
 mod merge;
 mod resolve;

@@ -3,9 +3,10 @@
 //! Resolution is ordinary renames, unlinks and `chmod`s through the mount, so nodes check the user's permissions and other sites
 //! merge it like any change. Every intermediate state holds all content, and an interrupted run can be repeated.
 
+use std::fs::File;
 use std::os::unix::ffi::OsStrExt;
-use std::os::unix::fs::{MetadataExt, lchown};
-use std::path::{Path, PathBuf};
+use std::os::unix::fs::MetadataExt;
+use std::path::PathBuf;
 use std::{fs, io};
 
 use anyhow::{Context, Result, bail, ensure};
@@ -14,9 +15,13 @@ use pandofs_client::ConflictKind;
 use pandofs_client::limits::MAX_NAME_BYTES;
 use pandofs_crdt::remove_conflict_suffix;
 use pandofs_dev::UsageError;
+use rustix::fs::{AtFlags, Gid, Uid, chownat};
 
-use super::merge::{Merger, rename_exclusively, report_action};
+use super::entry::{Directory, Entry, format_descriptor_path};
+use super::merge::{Merger, report_action};
 use crate::mounted_path::{LocalConflict, MountedPath, to_path};
+use crate::resolved_path::ResolvedPath;
+use crate::tree_path::TreePath;
 
 /// Stands for the site in a new suffix if the conflict is no longer listed.
 const UNKNOWN_SITE_NAME: &str = "merged";
@@ -71,13 +76,17 @@ impl ResolveCommand {
             self.new_path.is_none() || self.keep == Some(Choice::Both),
             UsageError("--as needs --keep both".into())
         );
-        let mounted = MountedPath::open(&self.path)?;
+        TreePath::check_existence(&self.path, "PATH")?;
+        let resolved = ResolvedPath::resolve_for_change(&self.path, false)?;
+        let (path, top) = (resolved.get_path(), Directory::new(resolved.directory, resolved.directory_path));
+        let control = File::open(top.get_stable_path()).with_context(|| format!("cannot open {:?}", top.path))?;
+        let mounted = MountedPath::from_directory(path, top.path.clone(), control);
         let conflicts = mounted.list_conflicts()?;
         let is_own_race =
             |each: &LocalConflict| each.conflict.kind == ConflictKind::AccessRace && each.local_path == mounted.path;
         let has_suffix = mounted.path.file_name().and_then(|name| remove_generated_suffix(name.as_bytes())).is_some();
         if !self.all && !has_suffix && conflicts.iter().any(is_own_race) {
-            return confirm_access(&mounted.path, self.keep);
+            return confirm_access(&top.find_entry(&mounted.path)?, self.keep);
         }
         let mut losers = Vec::from_iter(conflicts.into_iter().filter_map(Loser::from_conflict));
         if self.all {
@@ -87,35 +96,43 @@ impl ResolveCommand {
             losers = vec![listed.map_or_else(|| Loser::from_name(mounted.path), Ok)?];
         }
         match self.keep {
-            Some(choice) => losers[0].keep_choice(choice, self.new_path),
-            None => merge_losers(losers),
+            Some(choice) => losers[0].keep_choice(&top, choice, self.new_path),
+            None => merge_losers(&top, losers),
         }
     }
 }
 
 /// Any assignment supersedes the concurrent ones, also if it changes nothing.
-fn confirm_access(path: &Path, choice: Option<Choice>) -> Result<()> {
+fn confirm_access(entry: &Entry, choice: Option<Choice>) -> Result<()> {
+    let path = &entry.get_path();
     ensure!(
         choice == Some(Choice::This),
         UsageError(format!("PATH {path:?} has an access race; use `--keep this`, or run `chmod` or `chown`"))
     );
-    let metadata = path.symlink_metadata()?;
+    let file = entry.open_inode()?;
+    let metadata = file.metadata()?;
     // `chown` clears set-id bits, and a symbolic link has no mode to set.
     let result = match metadata.is_symlink() {
-        true => lchown(path, Some(metadata.uid()), Some(metadata.gid())),
-        false => fs::set_permissions(path, metadata.permissions()),
+        true => {
+            let (uid, gid) = (Uid::from_raw(metadata.uid()), Gid::from_raw(metadata.gid()));
+            chownat(&file, "", Some(uid), Some(gid), AtFlags::EMPTY_PATH).map_err(io::Error::from)
+        }
+        false => fs::set_permissions(format_descriptor_path(&file), metadata.permissions()),
     };
     result.with_context(|| format!("cannot confirm the owner and mode of {path:?}"))?;
     report_action("kept", path, None)
 }
 
-fn merge_losers(mut losers: Vec<Loser>) -> Result<()> {
+fn merge_losers(top: &Directory, mut losers: Vec<Loser>) -> Result<()> {
     // Descendants come first, because merging a directory changes their paths.
     losers.sort_by(|first, second| second.path.cmp(&first.path));
     let mut failure_count = 0;
-    for Loser { path, plain_path, site_name } in &losers {
+    for loser @ Loser { path, plain_path, site_name } in &losers {
         let mut merger = Merger { site_name, failure_count: 0 };
-        merger.merge_path(path, plain_path);
+        match loser.find_entries(top) {
+            Ok((entry, plain_entry)) => merger.merge_path(&entry, &plain_entry),
+            Err(error) => merger.report_failure(path, plain_path, Err(error)),
+        }
         failure_count += merger.failure_count;
     }
     ensure!(failure_count == 0, "{failure_count} entries could not be merged, and are unchanged");
@@ -142,21 +159,37 @@ impl Loser {
         Ok(Self { plain_path: path.with_file_name(to_path(plain_name)), site_name: UNKNOWN_SITE_NAME.into(), path })
     }
 
-    fn keep_choice(&self, choice: Choice, new_path: Option<PathBuf>) -> Result<()> {
-        let Self { path, plain_path, .. } = self;
+    /// Its own entry, and that of the plain name.
+    fn find_entries(&self, top: &Directory) -> Result<(Entry, Entry)> {
+        let entry = top.find_entry(&self.path).with_context(|| format!("cannot open the parent of {:?}", self.path))?;
+        let plain_entry = entry.parent.get_entry(self.plain_path.file_name().context("the plain name is empty")?);
+        Ok((entry, plain_entry))
+    }
+
+    fn keep_choice(&self, top: &Directory, choice: Choice, new_path: Option<PathBuf>) -> Result<()> {
+        let (Self { path, plain_path, .. }, (entry, plain_entry)) = (self, self.find_entries(top)?);
         match choice {
             Choice::This => {
-                replace_entry(path, plain_path).with_context(|| format!("cannot replace {plain_path:?}"))?;
+                replace_entry(&entry, &plain_entry).with_context(|| format!("cannot replace {plain_path:?}"))?;
                 report_action("moved", path, Some(plain_path))
             }
             Choice::Other => {
-                plain_path.symlink_metadata().with_context(|| format!("cannot keep {plain_path:?}"))?;
-                remove_entry(path).with_context(|| format!("cannot delete {path:?}"))?;
+                plain_entry.read_metadata().with_context(|| format!("cannot keep {plain_path:?}"))?;
+                remove_entry(&entry).with_context(|| format!("cannot delete {path:?}"))?;
                 report_action("deleted", path, None)
             }
             Choice::Both => {
+                let new_entry = match &new_path {
+                    Some(new_path) => {
+                        let resolved = ResolvedPath::resolve_for_change(new_path, false)?;
+                        let path = resolved.get_path();
+                        Directory::new(resolved.directory, resolved.directory_path).find_entry(&path)
+                    }
+                    None => Ok(entry.parent.get_entry(PathBuf::from(plain_entry.name).with_added_extension("kept"))),
+                };
                 let new_path = new_path.unwrap_or_else(|| plain_path.with_added_extension("kept"));
-                rename_exclusively(path, &new_path)
+                new_entry
+                    .and_then(|new_entry| entry.rename_exclusively(&new_entry))
                     .with_context(|| format!("cannot move {path:?} to {new_path:?}; choose another path with --as"))?;
                 report_action("moved", path, Some(&new_path))
             }
@@ -171,19 +204,22 @@ fn remove_generated_suffix(name: &[u8]) -> Option<&[u8]> {
     (!id.is_empty() && id.iter().all(|byte| byte.is_ascii_lowercase() || byte.is_ascii_digit())).then_some(plain_name)
 }
 
-fn remove_entry(path: &Path) -> io::Result<()> {
-    if path.symlink_metadata()?.is_dir() { fs::remove_dir(path) } else { fs::remove_file(path) }
+fn remove_entry(entry: &Entry) -> io::Result<()> {
+    let path = entry.get_stable_path();
+    if entry.read_metadata()?.is_dir() { fs::remove_dir(path) } else { fs::remove_file(path) }
 }
 
 /// Atomic, unless only one of the two is a directory.
-fn replace_entry(source: &Path, target: &Path) -> io::Result<()> {
-    let get_inode = |path: &Path| path.symlink_metadata().ok().map(|metadata| metadata.ino());
-    match fs::rename(source, target) {
+fn replace_entry(source: &Entry, target: &Entry) -> io::Result<()> {
+    let get_inode = |entry: &Entry| entry.read_metadata().ok().map(|metadata| metadata.ino());
+    match fs::rename(source.get_stable_path(), target.get_stable_path()) {
         // `rename` has no effect on two links of one file.
-        Ok(()) if get_inode(source).is_some_and(|inode| get_inode(target) == Some(inode)) => fs::remove_file(source),
+        Ok(()) if get_inode(source).is_some_and(|inode| get_inode(target) == Some(inode)) => {
+            fs::remove_file(source.get_stable_path())
+        }
         Err(error) if matches!(error.kind(), io::ErrorKind::IsADirectory | io::ErrorKind::NotADirectory) => {
             remove_entry(target)?;
-            rename_exclusively(source, target)
+            source.rename_exclusively(target)
         }
         result => result,
     }

@@ -1,0 +1,104 @@
+//! Single situations in which a restoration replaces files.
+
+use pandofs_admin::{AdminClient, ExistingNames};
+use pandofs_client::{AttributeChanges, Credentials, Inode};
+use pandofs_protocol::{FilesetId, PolicySetting};
+
+use crate::clones::{clone_path, describe_tree, restore_path, split_path};
+use crate::fallbacks::{read_tree, retire_munich, run_script};
+use crate::fixture::{AUSTIN, MUNICH, run_test};
+
+#[test]
+fn a_quota_counts_only_the_growth_of_a_restoration() {
+    run_test(1, async |fixture| {
+        let client = AdminClient::new(&fixture.create_client(AUSTIN));
+        let fileset = FilesetId(client.create_fileset(Inode::ROOT, b"p", 0o755).await.unwrap().inode);
+        run_script(&fixture, &client, "p", "mkdir a/deleted; mkdir z/z").await;
+        let write_files = async |files: &[(&str, usize)]| {
+            for (name, size) in files {
+                client.write_file(format!("p/{name}").as_bytes(), &vec![1; *size]).await.unwrap();
+            }
+        };
+        write_files(&[("a/deleted/f", 100), ("grown", 10), ("shrunk", 200), ("z/z/grown", 10)]).await;
+        let (snapshot, expected) =
+            (client.create_snapshot("first", None).await.unwrap(), describe_tree(&client, "p").await);
+        client.remove_file(client.resolve_path(b"p/a/deleted").await.unwrap(), b"f").await.unwrap();
+        client.remove_directory(client.resolve_path(b"p/a").await.unwrap(), b"deleted").await.unwrap();
+        write_files(&[("z/z/other", 150), ("grown", 20), ("shrunk", 10), ("z/z/grown", 140)]).await;
+        let settings =
+            vec![PolicySetting::ByteQuota { uid: None, limit: 320 }, PolicySetting::FileQuota { uid: None, limit: 4 }];
+        client.set_policy(fileset, settings, None).await.unwrap();
+        let report = restore_path(&client, &snapshot, &split_path("p"), ExistingNames::ReplaceOrDelete).await;
+        assert_eq!((report.file_count, report.deleted_count, &report.failures[..]), (4, 1, &[][..]));
+        assert_eq!(describe_tree(&client, "p").await, expected);
+    });
+}
+
+#[test]
+fn a_replaced_file_returns_if_the_data_of_its_restoration_is_lost() {
+    run_test(2, async |fixture| {
+        let [reader, writer] = [AUSTIN, MUNICH].map(|site| AdminClient::new(&fixture.create_client(site)));
+        run_script(&fixture, &writer, "", "write f").await;
+        fixture.cluster.wait_for_replication().await;
+        let expected = reader.read_file(b"f").await.unwrap();
+        fixture.cluster.simulation.drop_wan_file_data();
+        run_script(&fixture, &writer, "", "write g").await;
+        let snapshot = writer.create_snapshot("first", None).await.unwrap();
+        let source = writer.find_snapshot_source(&snapshot, &split_path("g")).await.unwrap().unwrap();
+        let target = writer.find_copy_target(&split_path("f")).await.unwrap().unwrap();
+        assert_eq!(writer.copy_tree(source, target, ExistingNames::Replace).await.unwrap().file_count, 1);
+        run_script(&fixture, &writer, "", "sleep 5").await;
+        retire_munich(&fixture).await;
+        assert!(read_tree(&reader).await["f"] == expected);
+    });
+}
+
+#[test]
+fn a_write_at_another_site_survives_the_replacement_of_its_file() {
+    run_test(3, async |fixture| {
+        let [austin, munich] = [AUSTIN, MUNICH].map(|site| AdminClient::new(&fixture.create_client(site)));
+        austin.write_file(b"f", b"first").await.unwrap();
+        let snapshot = austin.create_snapshot("first", None).await.unwrap();
+        austin.write_file(b"f", b"second").await.unwrap();
+        fixture.cluster.wait_for_replication().await;
+        fixture.cluster.simulation.partition_sites(&[&[AUSTIN], &[MUNICH]]);
+        munich.write_file(b"f", b"third").await.unwrap();
+        assert_eq!(restore_path(&austin, &snapshot, &split_path("f"), ExistingNames::Replace).await.failures, []);
+        fixture.cluster.simulation.heal_network();
+        let mut contents =
+            Vec::from_iter(fixture.read_converged_files("").await.into_iter().map(|(_, content)| content));
+        contents.sort();
+        assert_eq!(contents, ["first", "third"]);
+    });
+}
+
+#[test]
+fn a_copy_from_a_snapshot_is_protected_as_by_the_former_ancestors() {
+    run_test(4, async |fixture| {
+        let root = AdminClient::new(&fixture.create_client(AUSTIN));
+        run_script(&fixture, &root, "", "mkdir private/a; mkdir public/b; chmod private 700").await;
+        root.create_snapshot("first", None).await.unwrap();
+        run_script(&fixture, &root, "", "mv private/a a; mv public/b b").await;
+        for (source, target, expected_mode) in [("a/.snapshot/first", "c", 0o700), ("b/.snapshot/first", "d", 0o755)] {
+            let report = clone_path(&root, source, target).await;
+            let mode = root.lookup(Inode::ROOT, target.as_bytes()).await.unwrap().mode;
+            assert_eq!((mode, report.restricted_paths.len()), (expected_mode, usize::from(expected_mode == 0o700)));
+        }
+    });
+}
+
+#[test]
+fn a_directory_that_another_user_has_prepared_is_narrowed_at_every_level() {
+    run_test(5, async |fixture| {
+        let root = AdminClient::new(&fixture.create_client(AUSTIN));
+        let [owner, other] = [1, 2].map(|uid| root.with_credentials(Credentials::new(uid, uid, Vec::new())));
+        root.set_attributes(Inode::ROOT, AttributeChanges { mode: Some(0o777), ..Default::default() }).await.unwrap();
+        run_script(&fixture, &owner, "", "mkdir a/b; write a/b/f; chmod a 700").await;
+        let snapshot = root.create_snapshot("first", None).await.unwrap();
+        run_script(&fixture, &owner, "", "mv a moved").await;
+        let open_directory = other.create_directories(b"a/b", 0o755).await.unwrap();
+        let report = restore_path(&root, &snapshot, &split_path("a"), ExistingNames::Replace).await;
+        assert_eq!((report.file_count, &report.failures[..]), (1, &[][..]));
+        assert!(other.lookup(open_directory, b"f").await.is_err() && owner.read_file(b"a/b/f").await.is_ok());
+    });
+}

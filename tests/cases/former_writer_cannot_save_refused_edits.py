@@ -5,9 +5,18 @@ Right outcome: the job gets EROFS, its user can still save other files, and the 
 import contextlib
 import errno
 import os
+from collections.abc import Callable
 from pathlib import Path
 
 from common import BINARY, Cluster, Result, run_case, run_command
+
+
+def find_error_number(call: Callable[[], object]) -> int | None:
+    try:
+        call()
+    except OSError as error:
+        return error.errno
+    return None
 
 
 def check_handover(work_directory: Path) -> Result:
@@ -17,13 +26,9 @@ def check_handover(work_directory: Path) -> Result:
     (austin / "a/file").write_text("first")
     descriptor = os.open(austin / "a/file", os.O_WRONLY)
     run_command(BINARY, "fileset", "set", austin / "a", "--writer", "munich")
-    error_number = None
-    try:
-        os.pwrite(descriptor, b"stale", 0)
-        (austin / "other").write_text("saved")
-        os.fsync(descriptor)
-    except OSError as error:
-        error_number = error.errno
+    error_number = find_error_number(lambda: os.pwrite(descriptor, b"stale", 0))
+    (austin / "other").write_text("saved")
+    error_number = error_number or find_error_number(lambda: os.fsync(descriptor))
     (munich / "a/file").write_text("newer")
     run_command(BINARY, "fileset", "set", munich / "a", "--writer", "austin")
     with contextlib.suppress(OSError):

@@ -1,22 +1,27 @@
 //! Changes the site that may write in a fileset.
 //!
-//! A *handover* first makes the fileset read-only everywhere. Once every site has merged that, no call can still change the fileset,
-//! so the new writer can receive all of it. Only then does it become the writer.
+//! A *handover* first makes the fileset read-only everywhere. Once every site has merged that, and has recalled the edits that its
+//! mounts had accepted, no call can still change the fileset. So the new writer can receive all of it. Only then does it become the writer.
+//! This site rolls a handover back if the command stops renewing it.
 //!
 //! The last step fails if another command has changed the writer meanwhile. This site knows every such change that its site has
 //! made before merging the first step, and a later one waits for this site in turn. So two handovers never both enable a writer at once.
 
+use std::pin::pin;
 use std::time::Duration;
 
-use futures_util::future::{try_join, try_join_all};
+use futures_util::future::{select, try_join, try_join_all};
 use pandofs_client::{Error, FilesetId, NamespaceError, PolicySetting, Writer};
-use pandofs_progress::{SyncError, get_site_names, get_site_position, wait_for_merges, wait_for_replication};
-use pandofs_transport::SiteId;
+use pandofs_progress::{SyncError, get_site_names, get_site_position, wait_for_all_origins, wait_for_merges};
+use pandofs_protocol::{Call, Credentials, FilesetCall, HANDOVER_LEASE, Reply, Request, Response};
+use pandofs_transport::{Service, ShardId, SiteId};
 use serde::{Deserialize, Serialize};
 
 use crate::AdminClient;
 
 const SITE_QUERY_TIMEOUT: Duration = Duration::from_secs(10);
+/// How long a failed handover waits for the previous writer to learn of the rollback.
+const ROLLBACK_TIMEOUT: Duration = Duration::from_secs(5);
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct WriterChange {
@@ -37,12 +42,20 @@ pub enum PolicyError {
     RootFileset,
     #[error("the policy is unchanged, because a handover needs every site: {0}. With --force, it does not wait")]
     Unchanged(String),
-    #[error("the handover has not finished, so no site can write; repeat the command: {0}")]
+    #[error("the handover has not finished, so no site can write until this one has rolled it back: {0}")]
     Unfinished(String),
     #[error("the policy has changed, but has not yet reached every site that is to write: {0}")]
     NotDelivered(String),
     #[error("{0}")]
     Call(String),
+    #[error(
+        "the handover has failed and is rolled back, but the previous writer can be read-only until it hears from this site, or until --force runs there: {0}"
+    )]
+    RollbackNotDelivered(String),
+    #[error(
+        "the policy is unchanged, because a handover needs this release on every node of every site. With --force, it does not wait"
+    )]
+    UpgradeUnfinished,
 }
 
 impl From<Error> for PolicyError {
@@ -83,7 +96,7 @@ impl AdminClient {
         handover.transfer_changes(site).await.map_err(PolicyError::Unchanged)?;
         let previous = self.get_policy(fileset.0).await?;
         match site.filter(|&site| previous.writer != Writer::Site(site)) {
-            Some(site) => handover.replace_writer(fileset, previous.writer, site, settings).await?,
+            Some(site) => handover.replace_writer(fileset, site, settings).await?,
             None => drop(self.set_policy(fileset, settings, previous.writer_changed_at).await?),
         }
         let writers = site.map_or(handover.active_sites.clone(), |site| vec![site]);
@@ -117,24 +130,74 @@ impl<'a> Handover<'a> {
     async fn replace_writer(
         &self,
         fileset: FilesetId,
-        previous: Writer,
         site: SiteId,
         settings: Vec<PolicySetting>,
     ) -> Result<(), PolicyError> {
-        let stopped =
-            self.client.set_policy(fileset, vec![PolicySetting::Writer(Writer::HandoverTo(site))], None).await?;
+        let client = self.client;
+        if !client.get_router().network.get_protocol_gate().is_open() {
+            return Err(PolicyError::UpgradeUnfinished);
+        }
+        let started_at =
+            client.start_handover(fileset, site).await?.writer_changed_at.expect("the call has set the writer");
         let transfer = async {
-            self.wait_for_merges(&[self.client.get_site()], &self.active_sites).await?;
+            self.wait_for_merges(&[client.get_site()], &self.active_sites).await?;
+            self.recall_edits(fileset).await?;
             self.transfer_changes(Some(site)).await
         };
-        let result = transfer.await.map_err(PolicyError::Unchanged);
-        let settings = if result.is_ok() { settings } else { vec![PolicySetting::Writer(previous)] };
-        match self.client.set_policy(fileset, settings, stopped.writer_changed_at).await {
-            Ok(_) => result,
-            Err(error @ Error::Namespace(NamespaceError::WriterChanged | NamespaceError::StaleInode)) => {
-                Err(error.into())
+        let renewals = async {
+            loop {
+                client.get_runtime().sleep(HANDOVER_LEASE / 8).await;
+                // If the lease expires, the last step fails.
+                let _ = client.renew_handover(fileset).await;
             }
-            Err(error) => Err(PolicyError::Unfinished(error.to_string())),
+        };
+        let convert_error = |error| match error {
+            Error::Namespace(NamespaceError::WriterChanged | NamespaceError::StaleInode) => error.into(),
+            error => PolicyError::Unfinished(error.to_string()),
+        };
+        let Err(cause) = select(pin!(transfer), pin!(renewals)).await.factor_first().0 else {
+            return client.set_policy(fileset, settings, Some(started_at)).await.map(drop).map_err(convert_error);
+        };
+        let previous = client.cancel_handover(fileset, started_at).await.map_err(convert_error)?.writer;
+        let (origins, writers) =
+            ([client.get_site()], self.active_sites.iter().filter(|&&site| previous.includes_site(site)));
+        let deliveries =
+            writers.map(|&writer| wait_for_merges(client.get_router(), &origins, writer, ROLLBACK_TIMEOUT));
+        Err(match try_join_all(deliveries).await {
+            Ok(_) => PolicyError::Unchanged(cause),
+            Err(_) => PolicyError::RollbackNotDelivered(cause),
+        })
+    }
+
+    /// Returns once no mount of any site has a delegation in `fileset`.
+    async fn recall_edits(&self, fileset: FilesetId) -> Result<(), String> {
+        let router = self.client.get_router();
+        let recall_shard = async |site: SiteId, shard: ShardId| {
+            let name = &self.site_names[site.to_index()];
+            let request =
+                Request::new(Credentials::ROOT, None, Call::Fileset(FilesetCall::RecallDelegations { shard, fileset }));
+            match router
+                .call_with_retries(site, shard, Service::Namespace, &request, SITE_QUERY_TIMEOUT, self.get_timeout())
+                .await
+            {
+                Ok(Response::Reply(Reply::Inodes(inodes))) => Ok((!inodes.is_empty()).then_some(name)),
+                Ok(response) => Err(format!("{name} has refused to recall the edits of its mounts: {response:?}")),
+                Err(error) => Err(format!("{name} has not recalled the edits of its mounts: {error}")),
+            }
+        };
+        loop {
+            let shards = self
+                .active_sites
+                .iter()
+                .flat_map(|&site| router.layout.list_shards().skip(1).map(move |shard| (site, shard)));
+            let busy_sites = try_join_all(shards.map(|(site, shard)| recall_shard(site, shard))).await?;
+            match busy_sites.into_iter().flatten().next() {
+                None => return Ok(()),
+                Some(name) if self.get_timeout().is_zero() => {
+                    return Err(format!("a mount at {name} has not saved its edits"));
+                }
+                Some(_) => {}
+            }
         }
     }
 
@@ -144,7 +207,7 @@ impl<'a> Handover<'a> {
         if let Some(site) = origins.iter().find(|site| site.to_index() >= router.layout.sites.len()) {
             return Err(format!("the site {} was added after this mount started", self.site_names[site.to_index()]));
         }
-        let data = wait_for_replication(router, origins, receiver.as_slice(), self.get_timeout());
+        let data = wait_for_all_origins(router, origins, receiver.as_slice(), self.get_timeout());
         data.await.map_err(|error| self.describe_error(error))?;
         self.wait_for_merges(origins, &[self.client.get_site()]).await
     }

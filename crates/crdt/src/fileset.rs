@@ -49,9 +49,17 @@ impl Writer {
 /// One last-writer-wins register of a policy. A quota without a `uid` is that of the whole fileset, and a `limit` of 0 removes it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum PolicySetting {
-    ByteQuota { uid: Option<u32>, limit: u64 },
-    FileQuota { uid: Option<u32>, limit: u64 },
+    ByteQuota {
+        uid: Option<u32>,
+        limit: u64,
+    },
+    FileQuota {
+        uid: Option<u32>,
+        limit: u64,
+    },
     Writer(Writer),
+    /// The writer to which the handover that the same transaction starts would roll back. From format 5 on.
+    PreviousWriter(Writer),
 }
 
 impl PolicySetting {
@@ -61,6 +69,7 @@ impl PolicySetting {
             Self::ByteQuota { uid, .. } => (0, uid),
             Self::FileQuota { uid, .. } => (1, uid),
             Self::Writer(_) => (2, None),
+            Self::PreviousWriter(_) => (3, None),
         };
         kind << 33 | uid.map_or(0, |uid| 1 << 32 | u64::from(uid))
     }

@@ -79,6 +79,7 @@ impl NamespaceService {
             token_secret: OnceCell::new(),
         });
         router.runtime.spawn(service.clone().sweep_file_leaders());
+        router.runtime.spawn(service.clone().cancel_abandoned_handovers());
         router.runtime.spawn(service.clone().pin_stable_cycles());
         router.runtime.spawn(crate::collection::retirements::expire_retirements(service.store.clone()));
         for shard in router.layout.list_shards().skip(1) {
@@ -202,6 +203,8 @@ impl NamespaceService {
             }
             Call::ListDirectory(ListDirectory { directory, .. })
             | Call::Fileset(FilesetCall::SetPolicy { fileset: FilesetId(directory), .. })
+            | Call::Fileset(FilesetCall::StartHandover { fileset: FilesetId(directory), .. })
+            | Call::Fileset(FilesetCall::CancelHandover { fileset: FilesetId(directory), .. })
             | Call::GetPath { directory }
             | Call::GuessPath { directory }
             | Call::LeasePartition { directory, .. }
@@ -231,7 +234,11 @@ impl NamespaceService {
             Call::LeaseNames { parent, names, .. } => {
                 names.iter().try_for_each(|name| validate_location(parent, name))?
             }
-            Call::PollFiles(_) | Call::ListBlockingHolders { .. } if shard == ShardId::TOPOLOGY => {
+            Call::PollFiles(_)
+            | Call::ListBlockingHolders { .. }
+            | Call::Fileset(FilesetCall::RecallDelegations { .. })
+                if shard == ShardId::TOPOLOGY =>
+            {
                 return Err(Error::WrongShard);
             }
             Call::CommitFiles(commits) => {

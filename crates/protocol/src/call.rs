@@ -273,6 +273,7 @@ impl Call {
                 | Self::ReplaceEntry(_)
                 | Self::Restore(_)
                 | Self::Fileset(FilesetCall::Create { .. } | FilesetCall::SetPolicy { .. })
+                | Self::Fileset(FilesetCall::StartHandover { .. } | FilesetCall::CancelHandover { .. })
                 | Self::MakeDirectory { .. }
                 | Self::Unlink { .. }
                 | Self::UnlinkUnchanged { .. }

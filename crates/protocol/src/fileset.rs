@@ -2,15 +2,18 @@
 
 use std::collections::BTreeMap;
 use std::ops::{AddAssign, Neg};
+use std::time::Duration;
 
 use bytes::Bytes;
-use pandofs_transport::ShardId;
+use pandofs_transport::{ShardId, SiteId};
 use serde::{Deserialize, Serialize};
 
 use crate::{FilesetId, Inode, PolicySetting, ShardMap, VersionId, Writer};
 
 /// The settings of one [`FilesetCall::SetPolicy`].
 pub const MAX_POLICY_SETTING_COUNT: usize = 16;
+/// A handover is rolled back this long after its last [`FilesetCall::RenewHandover`].
+pub const HANDOVER_LEASE: Duration = Duration::from_secs(20);
 
 /// Each variant names its [`crate::Reply`].
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -26,14 +29,34 @@ pub enum FilesetCall {
     ReadUsage { shard: ShardId, fileset: Option<FilesetId> },
     /// `SizeLimit`: the largest size that the quotas now allow the file `inode`. Needs this site to be a writer.
     GetSizeLimit { inode: Inode },
+    /// `Policy`. Sets [`Writer::HandoverTo`], and stores the previous writer. Existing delegations can still commit. It and the
+    /// following calls need root, and protocol version 5.
+    StartHandover { fileset: FilesetId, site: SiteId },
+    /// `Done`. See [`HANDOVER_LEASE`].
+    RenewHandover { fileset: FilesetId },
+    /// `Policy`. Restores the previous writer. `started_at` is checked like the `expected_writer` of `SetPolicy`.
+    CancelHandover { fileset: FilesetId, started_at: VersionId },
+    /// `Inodes`: the files of `fileset` on one data shard that have had a delegation. The reply can precede their return.
+    RecallDelegations { shard: ShardId, fileset: FilesetId },
 }
 
 impl FilesetCall {
+    /// The fileset whose policy the call changes.
+    pub fn get_changed_fileset(&self) -> Option<FilesetId> {
+        match *self {
+            Self::SetPolicy { fileset, .. }
+            | Self::StartHandover { fileset, .. }
+            | Self::CancelHandover { fileset, .. } => Some(fileset),
+            _ => None,
+        }
+    }
+
     pub(crate) fn get_shard(&self, shards: ShardMap) -> ShardId {
         match *self {
             Self::Create { .. } | Self::SetPolicy { .. } => ShardId::TOPOLOGY,
             Self::GetPolicy { inode } | Self::GetSizeLimit { inode } => shards.get_home_shard(inode),
-            Self::ReadUsage { shard, .. } => shard,
+            Self::StartHandover { .. } | Self::RenewHandover { .. } | Self::CancelHandover { .. } => ShardId::TOPOLOGY,
+            Self::ReadUsage { shard, .. } | Self::RecallDelegations { shard, .. } => shard,
         }
     }
 }
@@ -121,6 +144,9 @@ pub struct Policy {
     pub quotas: BTreeMap<Option<u32>, Quota>,
     pub writer: Writer,
     pub writer_changed_at: Option<VersionId>,
+    /// The last [`PolicySetting::PreviousWriter`]. Only nodes have it.
+    #[serde(skip)]
+    previous_writer: Option<(VersionId, Writer)>,
 }
 
 impl Policy {
@@ -130,6 +156,12 @@ impl Policy {
 
     pub fn get_quota(&self, uid: Option<u32>) -> Quota {
         self.quotas.get(&uid).copied().unwrap_or_default()
+    }
+
+    /// Set during a handover that [`FilesetCall::StartHandover`] has begun.
+    pub fn find_previous_writer(&self) -> Option<Writer> {
+        let ((stored_at, writer), changed_at) = (self.previous_writer?, self.writer_changed_at?);
+        ((stored_at.time, stored_at.origin) == (changed_at.time, changed_at.origin)).then_some(writer)
     }
 
     pub fn has_restrictions(&self) -> bool {
@@ -146,6 +178,10 @@ impl Policy {
             }
             PolicySetting::Writer(writer) => {
                 (self.writer, self.writer_changed_at) = (writer, Some(timestamp));
+                return;
+            }
+            PolicySetting::PreviousWriter(writer) => {
+                self.previous_writer = Some((timestamp, writer));
                 return;
             }
         };

@@ -45,7 +45,9 @@ pub use fallback::{
     PendingFilePage,
 };
 pub use file_lock::{FileLock, LockHolder, LockOutcome, LockOwner, LockRange, LockRegistration, LockWait, SetLocks};
-pub use fileset::{FilesetCall, FilesetUsage, MAX_POLICY_SETTING_COUNT, Policy, Quota, Usage, UsageReport};
+pub use fileset::{
+    FilesetCall, FilesetUsage, HANDOVER_LEASE, MAX_POLICY_SETTING_COUNT, Policy, Quota, Usage, UsageReport,
+};
 pub use handle_lease::{HandleRenewal, HandleTicket};
 pub use pandofs_crdt::{FileKind, FileTime, FilesetId, Inode, Location, Ownership, PolicySetting, Writer};
 pub use pandofs_types::{

@@ -4,6 +4,7 @@ use bytes::Bytes;
 use futures_util::future::try_join_all;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use pandofs_protocol::{Call, FilesetCall, FilesetId, FilesetUsage, Policy, PolicySetting, UsageReport};
+use pandofs_transport::SiteId;
 use serde::{Deserialize, Serialize};
 
 use crate::error::expect_reply;
@@ -80,6 +81,21 @@ impl Client {
     ) -> Result<Policy, Error> {
         let call = FilesetCall::SetPolicy { fileset, settings, expected_writer };
         expect_reply!(self.send_call(Call::Fileset(call)).await?, Policy)
+    }
+
+    /// See [`FilesetCall::StartHandover`].
+    pub async fn start_handover(&self, fileset: FilesetId, site: SiteId) -> Result<Policy, Error> {
+        expect_reply!(self.send_call(Call::Fileset(FilesetCall::StartHandover { fileset, site })).await?, Policy)
+    }
+
+    /// See [`FilesetCall::RenewHandover`].
+    pub async fn renew_handover(&self, fileset: FilesetId) -> Result<(), Error> {
+        self.send_call(Call::Fileset(FilesetCall::RenewHandover { fileset })).await.map(drop)
+    }
+
+    /// See [`FilesetCall::CancelHandover`].
+    pub async fn cancel_handover(&self, fileset: FilesetId, started_at: VersionId) -> Result<Policy, Error> {
+        expect_reply!(self.send_call(Call::Fileset(FilesetCall::CancelHandover { fileset, started_at })).await?, Policy)
     }
 
     /// The usage of `fileset` at this site. With `None` it has all filesets with files or a policy, and needs root.

@@ -4,6 +4,7 @@
 //! the calls. The transactions are in `mutation::delegation`.
 
 mod acquisition;
+mod fileset_recalls;
 mod leader;
 mod lock_queue;
 mod lock_waits;

@@ -37,7 +37,25 @@ impl NamespaceService {
             FilesetCall::ReadUsage { fileset, .. } => Ok(Reply::Usage(self.read_shard_usage(shard, fileset).await?)),
             FilesetCall::GetSizeLimit { .. } if user.is_administrator => Ok(Reply::SizeLimit(u64::MAX)),
             FilesetCall::GetSizeLimit { inode } => Ok(Reply::SizeLimit(self.measure_size_limit(shard, inode).await?)),
-            FilesetCall::Create { .. } | FilesetCall::SetPolicy { .. } => unreachable!("{call:?} is a mutation"),
+            FilesetCall::RenewHandover { .. } | FilesetCall::RecallDelegations { .. } if !user.is_root() => {
+                Err(Error::NotPermitted.into())
+            }
+            FilesetCall::RenewHandover { fileset } => {
+                self.store
+                    .reads
+                    .read(shard, |_| Ok(self.state.find_policy(shard, fileset)))
+                    .await?
+                    .ok_or(Error::StaleInode)?;
+                self.renew_handover(fileset);
+                Ok(Reply::Done)
+            }
+            FilesetCall::RecallDelegations { fileset, .. } => {
+                Ok(Reply::Inodes(self.recall_fileset(shard, fileset).await?))
+            }
+            FilesetCall::Create { .. }
+            | FilesetCall::SetPolicy { .. }
+            | FilesetCall::StartHandover { .. }
+            | FilesetCall::CancelHandover { .. } => unreachable!("{call:?} is a mutation"),
         }
     }
 
@@ -56,7 +74,8 @@ impl NamespaceService {
     /// Nothing limits a file without a name, whose bytes do not count.
     async fn measure_size_limit(&self, shard: ShardId, inode: Inode) -> Result<u64, Failure<StoreError>> {
         let file = self.store.reads.read(shard, |view| File::load(inode, view)).await?;
-        file.iter().try_for_each(|file| self.state.check_writer(shard, file.record.get_fileset(), self.store.site))?;
+        file.iter()
+            .try_for_each(|file| self.state.check_committer(shard, file.record.get_fileset(), self.store.site))?;
         let Some((file, policy)) =
             file.and_then(|file| self.find_byte_policy(shard, &file).map(|policy| (file, policy)))
         else {

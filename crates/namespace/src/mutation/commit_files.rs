@@ -74,6 +74,7 @@ struct CheckedFile {
 
 impl Mutation<'_, '_> {
     pub(super) fn commit_files(&mut self, CommitFiles { ticket, files }: &CommitFiles) -> CallResult<CommitResult> {
+        self.quota.is_commit = true;
         let may_exceed_quota = |file: &FileCommit| file.version.as_ref().is_some_and(|each| each.may_exceed_quota);
         if files[0].version.as_ref().is_some_and(|version| version.target != CommitTarget::File) {
             self.quota.is_exempt = may_exceed_quota(&files[0]);

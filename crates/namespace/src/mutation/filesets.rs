@@ -14,6 +14,7 @@ use pandofs_protocol::{
 use pandofs_store::LockMode;
 
 use super::{CallResult, Mutation};
+use crate::application::NodeState;
 use crate::filesets::budget::{Verdict, list_limited_uids};
 use crate::filesets::counters::{Charge, Charges};
 use crate::filesets::policies::{create_policy_operation, create_policy_write};
@@ -32,6 +33,8 @@ pub(super) struct QuotaState {
     pub changes: BTreeMap<FilesetId, FilesetUsage>,
     /// The [`may_exceed_quota`](pandofs_protocol::NewVersion::may_exceed_quota) of the version that the run is checking.
     pub is_exempt: bool,
+    /// Whether the call commits edits that a client has accepted.
+    pub is_commit: bool,
 }
 
 impl Mutation<'_, '_> {
@@ -41,7 +44,22 @@ impl Mutation<'_, '_> {
                 self.create_fileset(Location::new(*parent, name.clone()), *mode).map(Reply::Attributes)
             }
             FilesetCall::SetPolicy { fileset, settings, expected_writer } => {
-                self.set_policy(*fileset, settings, *expected_writer).map(Reply::Policy)
+                let is_internal = |setting: &_| matches!(setting, PolicySetting::PreviousWriter(_));
+                let settings = Some(settings.clone()).filter(|settings| !settings.iter().any(is_internal));
+                self.set_policy(*fileset, *expected_writer, |_| settings).map(Reply::Policy)
+            }
+            &FilesetCall::StartHandover { fileset, site } => {
+                let list_settings = |policy: &Policy| {
+                    let previous = policy.find_previous_writer().unwrap_or(policy.writer);
+                    Some(vec![PolicySetting::Writer(Writer::HandoverTo(site)), PolicySetting::PreviousWriter(previous)])
+                };
+                let policy = self.set_policy(fileset, None, list_settings)?;
+                self.service.renew_handover(fileset);
+                Ok(Reply::Policy(policy))
+            }
+            &FilesetCall::CancelHandover { fileset, started_at } => {
+                let list_settings = |policy: &Policy| Some(vec![PolicySetting::Writer(policy.find_previous_writer()?)]);
+                self.set_policy(fileset, Some(started_at), list_settings).map(Reply::Policy)
             }
             _ => unreachable!("{call:?} is not a mutation"),
         }
@@ -59,22 +77,15 @@ impl Mutation<'_, '_> {
         self.insert_directory_or_fileset(location, ownership, Vec::new(), true)
     }
 
+    /// `list_settings` gets the current policy, and returns `None` if the call is invalid.
     fn set_policy(
         &mut self,
         fileset: FilesetId,
-        settings: &[PolicySetting],
         expected_writer: Option<Timestamp>,
+        list_settings: impl FnOnce(&Policy) -> Option<Vec<PolicySetting>>,
     ) -> CallResult<Policy> {
-        let is_valid = |setting: &PolicySetting| match *setting {
-            PolicySetting::Writer(Writer::Site(site) | Writer::HandoverTo(site)) => {
-                fileset != FilesetId::ROOT && site.to_index() < self.state.site_names.len()
-            }
-            _ => true,
-        };
         if !self.user.is_root() {
             return Err(Error::NotPermitted.into());
-        } else if settings.len() > MAX_POLICY_SETTING_COUNT || !settings.iter().all(is_valid) {
-            return Err(Error::InvalidArgument.into());
         }
         let shards = Vec::from_iter(self.service.store.router.layout.list_shards());
         let lock = |&shard| self.transaction.lock(shard, get_policy_lock(fileset), LockMode::Exclusive);
@@ -89,8 +100,16 @@ impl Mutation<'_, '_> {
         if expected_writer.is_some() && expected_writer != policy.writer_changed_at {
             return Err(Error::WriterChanged.into());
         }
+        let is_valid = |setting: &PolicySetting| match *setting {
+            PolicySetting::Writer(Writer::Site(site) | Writer::HandoverTo(site)) => {
+                fileset != FilesetId::ROOT && site.to_index() < self.state.site_names.len()
+            }
+            _ => true,
+        };
+        let settings =
+            list_settings(&policy).filter(|list| list.len() <= MAX_POLICY_SETTING_COUNT && list.iter().all(is_valid));
         let mut stamp = self.state.create_stamp(self.transaction.get_timestamp());
-        for &setting in settings {
+        for setting in settings.ok_or(Error::InvalidArgument)? {
             stamp.timestamp.sequence += 1;
             policy.apply_setting(stamp.timestamp, setting);
             let operation = create_policy_operation(stamp, fileset, setting);
@@ -138,7 +157,8 @@ impl Mutation<'_, '_> {
             return Ok(());
         }
         self.transaction.lock(self.shard, get_policy_lock(fileset), LockMode::Shared)?;
-        Ok(self.state.check_writer(self.shard, fileset, self.service.store.site)?)
+        let check = if self.quota.is_commit { NodeState::check_committer } else { NodeState::check_writer };
+        Ok(check(self.state, self.shard, fileset, self.service.store.site)?)
     }
 
     /// A directory is not counted, but it is refused where a further file would be.

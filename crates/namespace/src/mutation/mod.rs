@@ -33,7 +33,7 @@ use bytes::Bytes;
 use pandofs_crdt::{CallContext, Entry, FileRecord, FileTime, Inode, Location, Plan, PlanError, plan_call};
 use pandofs_protocol::cache::{CacheRequest, get_access_key, get_inode_key};
 use pandofs_protocol::{
-    Call, Create, Error, FilesetCall, NameHash, Redirect, Rename, Reply, RequestId, Response, XattrMode, compose_inode,
+    Call, Create, Error, NameHash, Redirect, Rename, Reply, RequestId, Response, XattrMode, compose_inode,
     get_inode_origin, is_directory_inode,
 };
 use pandofs_runtime::codec::encode;
@@ -224,7 +224,7 @@ impl Mutation<'_, '_> {
         let is_exempt = || match call {
             Call::CommitFiles(commits) => commit_files::stores_no_data(commits),
             // A quota is a way to stop the user who fills the disks.
-            Call::Fileset(call) => matches!(call, FilesetCall::SetPolicy { .. }),
+            Call::Fileset(call) => call.get_changed_fileset().is_some(),
             // The deletion of a tag starts with a rename.
             Call::Rename(_) => self.user.can_change_tags(),
             call => is_deletion || matches!(call, Call::SetLocks(_)),

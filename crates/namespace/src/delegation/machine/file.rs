@@ -313,10 +313,13 @@ impl FileState {
         if is_delegated || is_waiter {
             self.lock_demand_end = Some(context.now + context.timeouts.get_waiter_lifetime());
         }
-        if is_delegated {
-            self.replace_holder(None, Signal::File(self.inode), sessions, context)
-        } else {
-            Decision::Proceed
+        if is_delegated { self.remove_holder(sessions, context) } else { Decision::Proceed }
+    }
+
+    pub fn remove_holder(&mut self, sessions: &mut Sessions, context: &mut Context) -> Decision {
+        match self.holding {
+            Some(_) => self.replace_holder(None, Signal::File(self.inode), sessions, context),
+            None => Decision::Proceed,
         }
     }
 

@@ -110,6 +110,8 @@ pub(super) enum Event {
         holder: Option<HolderId>,
         is_waiter: bool,
     },
+    /// The file must have no delegation.
+    Recall(Inode),
     /// A transaction is about to change the file that `lock` protects.
     Changing {
         lock: LockId,
@@ -233,6 +235,9 @@ impl Machine {
                 return self
                     .update_file(inode, |file, sessions| file.recall_locks(holder, is_waiter, sessions, context));
             }
+            Event::Recall(inode) => {
+                return self.update_file(inode, |file, sessions| file.remove_holder(sessions, context));
+            }
             Event::Changing { lock, author, changes_content } => {
                 for inode in self.watches.list_inodes(lock) {
                     if changes_content {
@@ -328,6 +333,10 @@ impl Machine {
     /// Whether the holder of the delegation of `inode` can have unsaved edits.
     pub fn is_edited(&self, inode: Inode) -> bool {
         self.files.get(&inode).is_some_and(|file| file.is_edited())
+    }
+
+    pub fn list_delegated_inodes(&self) -> Vec<Inode> {
+        self.files.iter().filter_map(|(&inode, file)| file.get_row().map(|_| inode)).collect()
     }
 
     pub fn has_watches(&self) -> bool {

@@ -62,7 +62,7 @@ pub struct SitePosition {
     pub silence_times: Vec<Duration>,
     /// The sites whose acknowledgement garbage collection has awaited for some seconds.
     pub blocking_sites: Vec<SiteId>,
-    /// The sites, possibly including this one, that were found to have lost history. Nothing is exchanged with them.
+    /// The sites, possibly including this one, that were found to have lost history or to hold a second one. Nothing is exchanged with them.
     pub restored_sites: Vec<SiteId>,
     /// The site has restarted, and sends no write until these sites have confirmed that it has lost no history.
     pub awaited_sites: Vec<SiteId>,
@@ -127,7 +127,7 @@ pub enum SyncError {
     Abandoned { site: SiteId, origin: SiteId },
     #[error("site {} has lost all replicas of some file data, or is checking for that", site.0)]
     Damaged { site: SiteId },
-    #[error("site {} was restored from an old backup, so its later writes reach no other site", site.0)]
+    #[error("site {} was restored from an old backup or has merged a site that was, so its later writes reach no other site", site.0)]
     Restored { site: SiteId },
     #[error("site {} is retired, so its last writes may have been discarded", site.0)]
     Retired { site: SiteId },
@@ -171,7 +171,10 @@ impl SyncError {
                 format!("{} cannot reach {}: that site or the link to it is down", get_name(origin), get_name(site))
             }
             Self::Restored { site } => {
-                format!("{} was restored from an old backup, so its later writes reach no other site", get_name(site))
+                format!(
+                    "{} was restored from an old backup or has merged a site that was, so its later writes reach no other site",
+                    get_name(site)
+                )
             }
             Self::Damaged { site } => {
                 format!("{} has lost all replicas of some file data, or is checking for that", get_name(site))

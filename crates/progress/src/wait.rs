@@ -80,19 +80,10 @@ async fn wait_for_positions(
     requirement: Requirement,
 ) -> Result<Vec<SyncedSite>, SyncError> {
     let deadline = router.runtime.get_monotonic_time().saturating_add(timeout);
-    // The positions of a restored site, and those of its peers, refer to the history that it has lost.
-    let check_history = |position: &SitePosition| match position
-        .restored_sites
-        .iter()
-        .find(|site| origins.contains(site) || targets.contains(site))
-    {
-        Some(&site) => Err(SyncError::Restored { site }),
-        None => Ok(()),
-    };
     let request = &ProgressRequest::GetBacklog(Vec::new());
     let get_required_vector = |origin| async move {
         let (position, mut required) = (get_site_position(router, origin, timeout).await?, VersionVector::default());
-        check_history(&position)?;
+        check_history(&position, |site| origins.contains(&site) || targets.contains(&site))?;
         if requirement == Requirement::CompleteForAllOrigins {
             position.check_layout(origin, &router.layout)?;
             required = position.retirements.iterate().map(|retirement| (retirement.site, retirement.cut)).collect();
@@ -118,6 +109,12 @@ async fn wait_for_positions(
         wait_for_derived_operations(router, origins, targets, required.clone(), deadline).await?;
     }
     Ok(sites)
+}
+
+/// The positions of a restored site, and those of its peers, refer to the history that it has lost.
+fn check_history(position: &SitePosition, is_involved: impl Fn(SiteId) -> bool) -> Result<(), SyncError> {
+    let restored_site = position.restored_sites.iter().copied().find(|&site| is_involved(site));
+    restored_site.map_or(Ok(()), |site| Err(SyncError::Restored { site }))
 }
 
 /// The wait until each target has reached `required`.
@@ -153,6 +150,7 @@ impl TargetWait<'_> {
         if let Some(&site) = self.origins.iter().find(|&&origin| position.retirements.get(origin).is_some()) {
             return Err(SyncError::Retired { site });
         }
+        check_history(&position, |restored| restored == site || self.origins.contains(&restored))?;
         let reached = match self.requirement {
             Requirement::Merged => &position.merged,
             Requirement::Fetched => &position.complete,

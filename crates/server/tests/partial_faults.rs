@@ -250,8 +250,11 @@ fn peers_adopt_the_reports_of_a_site_whose_terms_have_gone_back() {
         let cluster = SimulatedCluster::start(simulation, layout, NodeOptions::default()).await;
         simulation.sleep(5 * SECOND).await;
         let backups = [0, 1, 2].map(|index| (get_node(index), cluster.get_storage(get_node(index)).create_copy()));
-        for _ in 0..5 {
-            (0..3).for_each(|index| cluster.restart_node(get_node(index)));
+        // A restart of all nodes at once would publish a record, by which the peer refuses the backup.
+        for index in (0..3).cycle().take(15) {
+            cluster.kill_node(get_node(index));
+            simulation.sleep(3 * SECOND).await;
+            cluster.restart_node(get_node(index));
             simulation.sleep(5 * SECOND).await;
         }
         backups.into_iter().for_each(|(node, storage)| cluster.restart_node_with_storage(node, storage));

@@ -261,7 +261,7 @@ impl Merges {
             needs_maintenance: self.shards.get_application().needs_maintenance(leader.shard),
             demand: leader.admission.take_demand(now),
             is_checkpoint_overdue: self.shards.consensus.is_checkpoint_overdue(),
-            restored_sites: leader.streams.continuity.list_restored_sites(),
+            restored_sites: leader.streams.continuity.list_restored_sites(self.shards.site),
             commits,
             term_start: leader.rollback_check.first_timestamp.get(),
             ..ShardReport::default()

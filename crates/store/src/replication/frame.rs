@@ -146,6 +146,12 @@ impl ValidatedItems {
         Some(Self { items, frame_row, last_item })
     }
 
+    /// The timestamp of the last item up to `position`.
+    pub fn find_repeated_item(&self, position: u64) -> Option<u64> {
+        let timestamps = LogRow::Plain(self.items.clone()).into_items().map(|item| item.timestamp);
+        timestamps.take_while(|&timestamp| timestamp <= position).last()
+    }
+
     /// The value of a row with the items after `position`. It is empty if there are none.
     pub fn into_row(self, position: u64) -> Bytes {
         let (mut rest, mut new_items) = (self.items.clone(), None);

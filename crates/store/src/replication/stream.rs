@@ -208,13 +208,20 @@ impl Replication {
         let position: StreamPosition =
             self.shards.router.call_leader(peer, leader.shard, Service::Stream, &probe, timeout).await?;
         if origin != self.shards.site {
-            return if position.through < get_last_trimmed() { Err(StoreError::Aborted) } else { Ok(position.through) };
+            self.compare_inbox(leader, peer, origin, position)?;
+            // The inbox can reach the position later, with another history.
+            let comparable = get_last_trimmed()..=leader.streams.get_log(origin).available.get();
+            return if comparable.contains(&position.through) {
+                Ok(position.through)
+            } else {
+                Err(StoreError::Aborted)
+            };
         }
         // A deposed leader lacks the newest items.
         leader.confirm_leadership().await?;
         let restored_site = match check_continuity(&leader.table, origin, get_last_trimmed(), position) {
             Continuity::Intact => {
-                leader.streams.continuity.record_result(peer, None);
+                leader.streams.continuity.record_result(peer, origin, None);
                 return self.confirm_history(leader).await.map(|()| position.through);
             }
             // The receiver has advanced, and the log was trimmed, since it answered.
@@ -222,7 +229,7 @@ impl Replication {
             Continuity::ReceiverLostItems => peer,
             Continuity::Forked => self.shards.site,
         };
-        leader.streams.continuity.record_result(peer, Some(restored_site));
+        leader.streams.continuity.record_result(peer, origin, Some(restored_site));
         Err(StoreError::SiteRefused)
     }
 
@@ -257,12 +264,13 @@ impl Replication {
             };
             match select(reply, pin!(log.changed.notified())).await {
                 Either::Left((Ok(StreamPosition { through: position, .. }), _)) => {
-                    if position < batch.through {
+                    // Only a probe shows that what another sender has added is on the same history.
+                    if position < batch.through || position > sent {
                         return Ok(());
                     }
                     durable_position = if batch.has_items { batch.through } else { durable_position };
                     in_flight.pop_front();
-                    (sent, window, redirect_count) = (sent.max(position), MAX_BATCHES_IN_FLIGHT.min(window + 1), 0);
+                    (window, redirect_count) = (MAX_BATCHES_IN_FLIGHT.min(window + 1), 0);
                 }
                 // A prompt failure shows a change of the leader, not of the link. A probe would cost another round trip.
                 Either::Left((Err(RouteError::NotLeader { .. } | RouteError::NoReply), _))
@@ -413,6 +421,9 @@ impl Replication {
         let has_permit = validated.is_some();
         let validated = validated.or_else(|| ValidatedItems::validate_frame(&items, through, None));
         let validated = validated.ok_or(StoreError::InvalidRequest)?;
+        if position.contradicts_batch(after, validated.find_repeated_item(position.through)) {
+            return Ok((position, None));
+        }
         let (last_item, items) = (validated.last_item, validated.into_row(position.through));
         let last_item = if items.is_empty() { position.last_item } else { last_item };
         let applied = if items.is_empty() && log.available.get() == position.through {

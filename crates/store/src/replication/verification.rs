@@ -6,8 +6,12 @@
 //! The result stays in memory, where no backup restores it, so it outlasts failovers and rolling restarts only as a copy. It
 //! holds for one history, so a topology replica copies it only once it has that log, and the other shards take it from the polls.
 //!
-//! While a process runs that has founded the site, a site with which no answering one has
-//! ever had contact is not waited for. Later it is, because a backup can be older than any contact.
+//! Each such start first publishes a *start record*. So a peer that has heard an earlier start reveals a restore from before that,
+//! even if it has missed every write, and even if an administrator has waived the other answers.
+//!
+//! While a process runs that has founded the site, a site with which no answering one has ever had contact is not waited for.
+//! Later it is, because a backup can be older than any contact. The first peer in the layout is always waited for: two foundings of one
+//! site must have a peer in common.
 
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeSet;
@@ -28,10 +32,11 @@ use serde::{Deserialize, Serialize};
 
 use super::Replication;
 use super::continuity::{Continuity, StreamPosition, check_continuity};
+use super::log::Item;
 use super::stream::PeerRequest;
-use crate::StoreError;
-use crate::shard::command::Command;
+use crate::shard::command::{Command, Effects};
 use crate::shard::leader::Leader;
+use crate::{StoreError, TransactionManager, VersionVector};
 
 const CALL_TIMEOUT: Duration = Duration::from_secs(1);
 const RETRY_DELAY: Duration = Duration::from_millis(100);
@@ -124,6 +129,17 @@ async fn ask_replica(router: &ShardRouter, site: SiteId, index: usize, request: 
     reply.is_some_and(|reply| reply.body.is_ok_and(|reply| reply.is_confirmed))
 }
 
+/// A start record is a merge record without dependencies.
+async fn publish_start_record(leader: &Leader, transactions: &TransactionManager) -> Result<(), StoreError> {
+    let id = transactions.generate_id();
+    let (token, timestamp) = (leader.join(id, None)?, leader.clock.generate_timestamp());
+    let items = Item::encode_merge_record(timestamp, &VersionVector::default(), false);
+    let branch = (leader.shard, token, Effects { items, ..Effects::default() });
+    let result = transactions.commit_branches(id, timestamp, vec![branch]).await;
+    leader.transactions.borrow_mut().abandon(id);
+    result
+}
+
 impl Replication {
     pub(crate) fn start_verification(self: &Rc<Self>) {
         let this = self.clone();
@@ -166,7 +182,11 @@ impl Replication {
     }
 
     /// Runs on the topology leader.
-    pub(crate) async fn verify_history(self: Rc<Self>, leader: Rc<Leader>) {
+    pub(crate) async fn verify_history(self: Rc<Self>, leader: Rc<Leader>, transactions: Rc<TransactionManager>) {
+        let needs_record = !self.is_verified() && !self.list_active_peers().is_empty();
+        while needs_record && publish_start_record(&leader, &transactions).await.is_err() {
+            leader.runtime.sleep(RETRY_DELAY).await;
+        }
         // After a retirement the others are asked again, because the retired site can have relayed to them meanwhile.
         while !self.is_verified() {
             let (peers, evidence) = (self.list_active_peers(), RefCell::default());
@@ -195,7 +215,9 @@ impl Replication {
                 let mut missing =
                     Vec::from_iter(peers.iter().copied().filter(|peer| !evidence.checked_peers.contains(peer)));
                 let is_complete = missing.is_empty();
-                missing.retain(|peer| !evidence.is_new_site || evidence.known_sites.contains(peer));
+                let is_witness = |peer| evidence.first_answer_at.is_some() && peers.first() == Some(&peer);
+                missing
+                    .retain(|&peer| !evidence.is_new_site || evidence.known_sites.contains(&peer) || is_witness(peer));
                 let has_timed_out = evidence.first_answer_at.is_some_and(|time| now >= time + ANSWER_TIMEOUT);
                 if is_complete || missing.is_empty() && has_timed_out {
                     return self.set_verified();
@@ -334,7 +356,7 @@ impl Replication {
         let last_trimmed = self.shards.get_replica(leader.shard).borrow().state.last_trimmed_items.get(site);
         let is_forked = check_continuity(&leader.table, site, last_trimmed, position) == Continuity::Forked;
         if is_forked {
-            leader.streams.continuity.record_result(peer, Some(site));
+            leader.streams.continuity.record_result(peer, site, Some(site));
         }
         Ok(!is_forked)
     }

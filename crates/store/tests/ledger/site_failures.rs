@@ -292,6 +292,101 @@ fn a_restored_site_sends_nothing_while_every_holder_of_its_lost_history_is_cut_o
     }
 }
 
+/// Calls `restore` for the third site, and lets that send one transfer to the second, which is all that it reaches.
+async fn resume_restored_site(cluster: &Cluster, restore: impl FnOnce()) {
+    let [current, outdated, restored] = SITES;
+    cluster.simulation.partition_sites(&[&[current], &[outdated], &[restored]]);
+    restore();
+    Client::new(cluster, 2).transfer_amount().await;
+    cluster.simulation.heal_network();
+    cluster.simulation.partition_sites(&[&[current], &[outdated, restored]]);
+    accept_history(&cluster.administrator, restored, 5 * SECOND).await.unwrap();
+    cluster.simulation.sleep(20 * SECOND).await;
+}
+
+async fn list_restored_sites(cluster: &Cluster, site: SiteId) -> Vec<SiteId> {
+    get_site_position(&cluster.administrator, site, 5 * SECOND).await.unwrap().restored_sites
+}
+
+#[test]
+fn a_peer_that_has_heard_a_later_start_refuses_a_resumed_site() {
+    Simulation::run(14, async |simulation| {
+        let (cluster, [current, outdated, restored]) = (Cluster::start(simulation, 3), SITES);
+        simulation.sleep(5 * SECOND).await;
+        let backup = cluster.back_up_site(restored);
+        restart_site(&cluster, restored);
+        simulation.sleep(10 * SECOND).await;
+        simulation.partition_sites(&[&[current, restored], &[outdated]]);
+        resume_restored_site(&cluster, || cluster.restore_nodes(backup)).await;
+        assert_eq!(Client::new(&cluster, 1).read_counter(Counter::Transfers(2)).await, 0);
+        assert_eq!(list_restored_sites(&cluster, restored).await, [restored]);
+    });
+}
+
+#[test]
+fn a_site_that_holds_a_second_history_is_refused_and_passes_it_to_no_other() {
+    for seed in 0..4 {
+        Simulation::run(seed, async |simulation| {
+            let cluster = Cluster::start(simulation, 3);
+            let ([current, outdated, restored], administrator) = (SITES, &cluster.administrator);
+            let clients = [0, 1, 2].map(|index| Client::new(&cluster, index));
+            simulation.sleep(5 * SECOND).await;
+            simulation.partition_sites(&[&[current, restored], &[outdated]]);
+            let backup = cluster.back_up_site(restored);
+            for _ in 0..3 {
+                clients[2].transfer_amount().await;
+            }
+            wait_for_replication(administrator, &[restored], &[current], 30 * SECOND).await.unwrap();
+            resume_restored_site(&cluster, || cluster.restore_nodes(backup)).await;
+            clients[0].transfer_amount().await;
+
+            cluster.layout.list_nodes(restored).for_each(|node| cluster.crash_node(node));
+            simulation.heal_network();
+            simulation.sleep(30 * SECOND).await;
+            assert_eq!(clients[0].read_counter(Counter::Transfers(2)).await, 3, "seed {seed}");
+            assert_eq!(clients[1].read_counter(Counter::Transfers(2)).await, 1, "seed {seed}");
+            assert_eq!(list_restored_sites(&cluster, outdated).await, [outdated, restored]);
+            assert_eq!(clients[1].try_transfer().await, Err(RouteError::Rejected));
+            for (origin, target) in [(current, outdated), (outdated, current)] {
+                let result = wait_for_replication(administrator, &[origin], &[target], SECOND).await;
+                assert_eq!(result, Err(SyncError::Restored { site: outdated }));
+            }
+
+            retire_sites(administrator, &[outdated, restored], 10 * SECOND).await.unwrap();
+            let timestamp = transfer_after_timestamp(&clients[0]).await;
+            simulation.wait_until(30 * SECOND, || cluster.get_collectable(current) > timestamp).await;
+        });
+    }
+}
+
+#[test]
+fn a_site_that_is_founded_twice_sends_one_history() {
+    for (seed, first_index) in [(15, 0), (16, 1)] {
+        Simulation::run(seed, async |simulation| {
+            let (cluster, founded) = (Cluster::start(simulation, 3), SITES[2]);
+            let empty_disks = cluster.back_up_site(founded);
+            for (peer_index, transfer_count) in [(first_index, 3), (1 - first_index, 1)] {
+                simulation.heal_network();
+                simulation.partition_sites(&[&[SITES[peer_index], founded], &[SITES[1 - peer_index]]]);
+                if peer_index != first_index {
+                    cluster.restore_nodes(empty_disks.clone());
+                }
+                let client = Client::new(&cluster, 2);
+                for _ in 0..transfer_count {
+                    client.transfer_amount().await;
+                }
+                simulation.sleep(15 * SECOND).await;
+            }
+            simulation.heal_network();
+            simulation.sleep(30 * SECOND).await;
+            for index in 0..2 {
+                let transfer_count = Client::new(&cluster, index).read_counter(Counter::Transfers(2)).await;
+                assert_eq!(transfer_count, [3, 1][first_index], "seed {seed}");
+            }
+        });
+    }
+}
+
 #[test]
 fn a_site_that_is_restored_from_before_its_first_contact_sends_nothing() {
     Simulation::run(11, async |simulation| {

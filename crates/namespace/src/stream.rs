@@ -6,7 +6,7 @@
 
 use bytes::Bytes;
 use pandofs_chunks::Manifest;
-use pandofs_crdt::{Change, FileChange, FileKind, FileUpdate, Inode, ListingChange, Operation, OperationContext};
+use pandofs_crdt::{Change, FileChange, FileKind, FileUpdate, Inode, ListingChange, Operation, OperationContext, PathChange, is_barrier};
 use pandofs_data_sync::DiscardContext;
 use pandofs_protocol::ShardMap;
 use pandofs_runtime::codec::{DecodeError, Extensions, decode, decode_prefix, encode};
@@ -127,6 +127,22 @@ pub(crate) fn is_rewrite(payload: &[u8]) -> bool {
 /// False for an operation of formats 1 to 3.
 pub(crate) fn names_predecessors(payload: &[u8]) -> bool {
     payload.first().is_some_and(|version| version & VERSION_MASK >= STREAM_VERSION)
+}
+
+/// The path change that `operation` of `item` can be, if it is of formats 1 to 3. It counts as having observed no other site.
+pub(crate) fn find_contextless_change(item: &RemoteOperations, operation: &Operation) -> Option<PathChange> {
+    let is_change = match &operation.change {
+        _ if names_predecessors(&item.payload) => false,
+        Change::Directory(_) => true,
+        // In version 1, a change of access has the form of the first attributes.
+        Change::DirectoryAttributes(update) => {
+            update.ownership.is_some_and(is_barrier)
+                && (update.observed_ownership.is_some() || item.payload[0] == 1)
+                && operation.inode != Inode::ROOT
+        }
+        _ => false,
+    };
+    is_change.then(|| PathChange::list_from_operation(operation, &OperationContext::default()).next()).flatten()
 }
 
 pub(crate) fn peek_predecessor(payload: &[u8]) -> Option<Predecessor> {

@@ -79,6 +79,11 @@ pub trait Application {
         true
     }
 
+    /// Polled on the leader of `shard`. While it is false, the site starts no merge.
+    fn can_merge(&self, _shard: ShardId) -> bool {
+        true
+    }
+
     /// Polled on the leader of `shard` many times a second.
     fn needs_maintenance(&self, shard: ShardId) -> bool;
 

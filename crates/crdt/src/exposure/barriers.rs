@@ -56,6 +56,11 @@ impl Barrier {
     }
 }
 
+/// Whether some user cannot search a directory with `ownership`.
+pub fn is_barrier(ownership: Ownership) -> bool {
+    Barrier::from_ownership(ownership).is_some()
+}
+
 /// Whether some user can search a directory with the ownership `before`, but not with `after`.
 pub fn is_narrowing(before: Ownership, after: Ownership) -> bool {
     let is_implied = |after| Barrier::from_ownership(before).is_some_and(|before| before.implies_barrier(after));

@@ -17,7 +17,7 @@ mod departures;
 mod relocation;
 
 pub use self::barrier_sets::{BarrierSetId, BarrierSets, SearchAccess};
-pub use self::barriers::{Barrier, compute_restrictions, is_narrowing};
+pub use self::barriers::{Barrier, compute_restrictions, is_barrier, is_narrowing};
 pub use self::context::OperationContext;
 pub use self::departures::{DepartureGraph, PathChange};
 pub use self::relocation::{Parents, Relocation};

@@ -39,6 +39,8 @@ pub(super) type OperationContexts = HashMap<(Inode, Timestamp), OperationContext
 /// Step 0 on a data shard.
 pub(super) struct FileRelocations {
     contexts: OperationContexts,
+    /// For the links of formats 1 to 3, which have none.
+    default_context: OperationContext,
     /// The files that the cut links or moves, and that can have unsaved edits.
     edited_files: HashSet<Inode>,
     relocations: Vec<Relocation>,
@@ -55,6 +57,10 @@ impl FileRelocations {
             links.map(|each| each.inode).filter(|&inode| state.file_leaders.is_edited(shard, inode)).collect();
         Self {
             contexts,
+            default_context: OperationContext {
+                merged: state.get_log_check(shard).trimmed.borrow().clone(),
+                ..OperationContext::default()
+            },
             edited_files,
             relocations: Vec::new(),
             partial_writes: Vec::new(),
@@ -65,6 +71,7 @@ impl FileRelocations {
     pub fn apply_operation(&mut self, record: &mut FileRecord, operation: &Operation) {
         let &Operation { inode, stamp, change: Change::File(ref change), .. } = operation else { return };
         let (context, previous_count) = (self.contexts.get(&(inode, stamp.timestamp)), self.relocations.len());
+        let context = context.or(matches!(change, FileChange::Link { .. }).then_some(&self.default_context));
         let edited_parents = self.edited_files.contains(&inode).then(|| record.list_parents());
         record.merge_change(inode, stamp, change, context, &mut self.relocations);
         if let Some(parents) = edited_parents {

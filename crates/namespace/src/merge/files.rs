@@ -107,7 +107,7 @@ pub(super) struct Plan {
 impl Plan {
     fn new(items: &[RemoteOperations]) -> Result<Self, JobAborted> {
         let cut = DecodedCut::new(items)?;
-        let (narrowings, DecodedCut { mut operations, headers, contexts }) = (cut.list_narrowings(), cut);
+        let (narrowings, DecodedCut { mut operations, headers, contexts, .. }) = (cut.list_narrowings(), cut);
         operations.retain(|operation| matches!(operation.change, Change::File(_)));
         operations.sort_by_cached_key(|operation| operation.inode);
         let locks = Vec::from_iter(group_by_record(&operations).map(|operations| get_file_lock(operations[0].inode)));

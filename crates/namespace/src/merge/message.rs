@@ -19,7 +19,7 @@ use super::exposure::OperationContexts;
 use crate::application::NodeState;
 use crate::rows::{HeaderDelta, decode_stored};
 use crate::split::SplitMessage;
-use crate::stream::{Annotations, decode_operation};
+use crate::stream::{Annotations, decode_operation, find_contextless_change};
 
 #[derive(Default, Serialize, Deserialize)]
 pub(super) struct Message {
@@ -63,16 +63,19 @@ pub(super) struct DecodedCut {
     pub operations: Vec<Operation>,
     pub headers: HeaderDeltas,
     pub contexts: OperationContexts,
+    /// Those of the operations of formats 1 to 3.
+    pub contextless_changes: Vec<PathChange>,
 }
 
 impl DecodedCut {
     pub fn new<'a>(items: impl IntoIterator<Item = &'a RemoteOperations>) -> Result<Self, JobAborted> {
         let items = Vec::from_iter(items);
         let (mut operations, mut headers) = (Vec::with_capacity(items.len()), HeaderDeltas::default());
-        let mut contexts = OperationContexts::default();
+        let (mut contexts, mut contextless_changes) = (OperationContexts::default(), Vec::new());
         for item in items {
             let (operation, Annotations { listing_changes, context, path_hash, .. }) = decode_operation(item)?;
             contexts.extend(context.map(|context| ((operation.inode, operation.stamp.timestamp), context)));
+            contextless_changes.extend(find_contextless_change(item, &operation));
             for (index, parent) in operation.list_touched_parents().enumerate() {
                 let delta = HeaderDelta::from_touch(operation.stamp, listing_changes.get(index).copied());
                 headers.entry(parent).or_default().merge(delta);
@@ -83,16 +86,17 @@ impl DecodedCut {
             }
             operations.push(operation);
         }
-        Ok(Self { operations, headers, contexts })
+        Ok(Self { operations, headers, contexts, contextless_changes })
     }
 
-    /// For a data shard. Operations of formats 1 to 3 have no context, and count as none.
+    /// For a data shard.
     pub fn list_narrowings(&self) -> Vec<PathChange> {
         let find_change = |operation: &Operation| {
             let context = self.contexts.get(&(operation.inode, operation.stamp.timestamp))?;
             PathChange::list_from_operation(operation, context).next()
         };
-        self.operations.iter().filter(|each| !matches!(each.change, Change::File(_))).filter_map(find_change).collect()
+        let operations = self.operations.iter().filter(|each| !matches!(each.change, Change::File(_)));
+        operations.filter_map(find_change).chain(self.contextless_changes.iter().cloned()).collect()
     }
 }
 

@@ -283,10 +283,10 @@ pub(super) async fn apply_operations(state: &NodeState, step: &mut JobStep, plan
     step.lock_set(plan.locks).await?;
     let mut take_time = state.topology_worker.start_timer();
     let changed_at = step.generate_timestamp();
-    let readers = plan.parts.into_iter().map(|(range, DecodedCut { operations, headers, contexts })| {
+    let readers = plan.parts.into_iter().map(|(range, DecodedCut { operations, headers, contexts, contextless_changes })| {
         let mut outbox = Outbox::with_headers(state, ShardId::TOPOLOGY, headers);
         move |topology: &Topology| {
-            let mut races = Races { reports: list_reports(&operations, &contexts), ..Races::default() };
+            let mut races = Races { reports: list_reports(&operations, &contexts), path_changes: contextless_changes, ..Races::default() };
             let mut inodes = Vec::from_iter(list_changes(&operations).map(|(operation, _)| operation.inode));
             inodes.dedup();
             let mut updates =
@@ -336,7 +336,7 @@ fn apply_changes(
             let (context, lost_count) = (contexts.get(&(inode, timestamp)), races.lost_moves.len());
             update.record.merge_change(inode, timestamp, change, context, &mut races.lost_moves);
             let create_race =
-                || PathChange { directory: inode, former_parent: None, timestamp, context: context.cloned() };
+                || PathChange { directory: inode, former_parent: None, timestamp, context: Some(context.cloned().unwrap_or_default()) };
             let change_count = races.path_changes.len();
             races
                 .path_changes

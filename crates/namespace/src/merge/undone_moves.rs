@@ -10,6 +10,7 @@
 
 use std::mem;
 
+use bytes::Bytes;
 use pandofs_crdt::{Change, Inode, Operation, OperationContext, PathChange, Relocation, Stamp, Timestamp};
 use pandofs_runtime::{HashMap, probe};
 use pandofs_store::{JobAborted, JobCommit, JobStep};
@@ -103,6 +104,11 @@ fn has_observed(report: &PathChange, other: Timestamp) -> bool {
     other < report.timestamp && report.context.as_ref().is_some_and(|each| each.has_observed(report.timestamp, other))
 }
 
+pub(crate) fn encode_report(inode: Inode, parent: Inode, stamp: Stamp, context: &OperationContext) -> Bytes {
+    let operation = Operation { inode, stamp, touched_parents: [None; 2], change: Change::ReportUndoneMove { parent } };
+    encode_operation(&operation, &Annotations { context: Some(context.clone()), ..Annotations::default() }, false)
+}
+
 /// `popped` has directories with their parents, and `restored` with their former parents.
 fn record_undone_moves(
     commit: &mut JobCommit<'_>,
@@ -112,11 +118,8 @@ fn record_undone_moves(
 ) {
     let timestamp = Timestamp { time: commit.timestamp, ..stamp.timestamp };
     let context = OperationContext { merged: commit.merged.clone(), ..OperationContext::default() };
-    let annotations = Annotations { context: Some(context), ..Annotations::default() };
     for &(inode, parent) in popped {
-        let (stamp, change) = (Stamp { timestamp, ..stamp }, Change::ReportUndoneMove { parent });
-        let operation = Operation { inode, stamp, touched_parents: [None; 2], change };
-        commit.operations.push(encode_operation(&operation, &annotations, false));
+        commit.operations.push(encode_report(inode, parent, Stamp { timestamp, ..stamp }, &context));
     }
     let narrowings = popped.iter().map(|&(directory, _)| (directory, None));
     for (directory, former_parent) in narrowings.chain(restored.iter().map(|&(inode, parent)| (inode, Some(parent)))) {

@@ -273,6 +273,9 @@ impl Merges {
         if !leader.rollback_check.is_intact() {
             return ShardReport { pending_audit: Some(leader.get_audit()), ..report };
         }
+        if !self.shards.get_application().can_merge(leader.shard) {
+            return report;
+        }
         let mut pending_bytes = Vec::new();
         for origin in self.shards.list_peer_sites() {
             let log = leader.streams.get_log(origin);

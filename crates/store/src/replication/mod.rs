@@ -9,6 +9,7 @@ pub mod import;
 pub(crate) mod log;
 mod progress;
 pub(crate) mod recovery;
+mod retained;
 mod retirement;
 mod round_trip;
 pub(crate) mod stability;

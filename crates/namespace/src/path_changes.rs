@@ -4,13 +4,13 @@
 //! unless it [passes a merge](crate::passing_moves).
 //! Each replica indexes the rows in memory, and the leader deletes them once they are stable.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 use std::time::Duration;
 
 use pandofs_crdt::{Inode, PathChange, Timestamp};
 use pandofs_storage::ScanLimit;
-use pandofs_store::{Interrupt, LockMode, Store, Transaction, Write, WriteBatch};
+use pandofs_store::{Interrupt, LockMode, Store, Transaction, VersionVector, Write, WriteBatch};
 use pandofs_transport::{ShardId, SiteId};
 
 use crate::application::NodeState;
@@ -94,8 +94,10 @@ pub(crate) struct PathChangeIndex {
     changes: BTreeMap<((Inode, Option<Inode>), SiteId), Timestamp>,
     /// By former parent and directory.
     departures: BTreeMap<((Inode, Inode), SiteId), Timestamp>,
-    /// All rows that are not [`CheckState::Harmless`].
-    marked: BTreeMap<PathChangeKey, CheckState>,
+    /// All rows that are [`CheckState::Unchecked`].
+    unchecked: BTreeSet<PathChangeKey>,
+    /// All rows that are [`CheckState::Exposing`], by their site.
+    exposing: BTreeMap<SiteId, BTreeSet<PathChangeKey>>,
 }
 
 impl PathChangeIndex {
@@ -106,11 +108,11 @@ impl PathChangeIndex {
             update_newest(&mut self.departures, (parent, directory), timestamp, value.is_some());
         }
         let key = PathChangeKey { timestamp, directory, former_parent };
-        match value.map_or(CheckState::Harmless, |value| CheckState::decode(value).expect("the value is a check state"))
-        {
-            CheckState::Harmless => self.marked.remove(&key),
-            check_state => self.marked.insert(key, check_state),
-        };
+        let check_state = value.map(|value| CheckState::decode(value).expect("the value is a check state"));
+        let exposing = self.exposing.entry(timestamp.origin).or_default();
+        for (keys, member_state) in [(&mut self.unchecked, CheckState::Unchecked), (exposing, CheckState::Exposing)] {
+            _ = if check_state == Some(member_state) { keys.insert(key) } else { keys.remove(&key) };
+        }
     }
 
     pub fn list_changes(&self, directory: Inode) -> impl Iterator<Item = PathChangeKey> {
@@ -143,17 +145,29 @@ impl PathChangeIndex {
         self.departures.len()
     }
 
-    /// The rows that are not [`CheckState::Harmless`].
-    pub fn list_marked(&self) -> impl Iterator<Item = (PathChangeKey, CheckState)> {
-        self.marked.iter().map(|(&key, &check_state)| (key, check_state))
+    pub fn list_unchecked(&self) -> impl Iterator<Item = PathChangeKey> {
+        self.unchecked.iter().copied()
     }
 
+    /// The [`CheckState::Exposing`] rows after the time that `observed` has for their site.
+    pub fn list_exposing(&self, observed: &VersionVector) -> impl Iterator<Item = PathChangeKey> {
+        let list_keys = move |(&site, keys)| {
+            BTreeSet::iter(keys)
+                .rev()
+                .copied()
+                .take_while(move |key: &PathChangeKey| key.timestamp.time > observed.get(site))
+        };
+        self.exposing.iter().flat_map(list_keys)
+    }
+
+    /// The number of rows that are not [`CheckState::Harmless`].
     pub fn get_marked_count(&self) -> usize {
-        self.marked.len()
+        self.unchecked.len() + self.exposing.values().map(BTreeSet::len).sum::<usize>()
     }
 
     pub fn get_check_state(&self, key: PathChangeKey) -> CheckState {
-        self.marked.get(&key).copied().unwrap_or(CheckState::Harmless)
+        let is_exposing = self.exposing.get(&key.timestamp.origin).is_some_and(|keys| keys.contains(&key));
+        if self.unchecked.contains(&key) { CheckState::Unchecked } else { CheckState::from_result(is_exposing) }
     }
 }
 

@@ -6,7 +6,9 @@
 
 use bytes::Bytes;
 use pandofs_chunks::Manifest;
-use pandofs_crdt::{Change, FileChange, FileKind, FileUpdate, Inode, ListingChange, Operation, OperationContext, PathChange, is_barrier};
+use pandofs_crdt::{
+    Change, FileChange, FileKind, FileUpdate, Inode, ListingChange, Operation, OperationContext, PathChange, is_barrier,
+};
 use pandofs_data_sync::DiscardContext;
 use pandofs_protocol::ShardMap;
 use pandofs_runtime::codec::{DecodeError, Extensions, decode, decode_prefix, encode};

@@ -3,7 +3,7 @@
 //! A race matters only for a departure that is *exposing*: in the merged tree, its former parent can exclude a user whom its parent
 //! admits. The [search accesses](crate::search_access) tell that, so races are searched only above these *candidates*:
 //!
-//! - the exposing departures of the cut, and the stored ones whose [`CheckState`] says so;
+//! - the exposing departures of the cut, and the stored ones whose [`CheckState`] says so and that are below a change of the cut;
 //! - all departures below a directory that has gained a barrier since the previous search, or that this merge can restrict.
 //!
 //! The merge takes the shared path change lock of each directory above a departure of the cut, and of those that it walks down to. The
@@ -246,19 +246,53 @@ impl Search {
                 self.add_candidate(Candidate::Merged(index));
             }
         }
-        for (key, check_state) in copy.path_changes.list_marked() {
-            match check_state {
-                CheckState::Unchecked => _ = self.check_stored_change(copy, key),
-                _ if self.is_unobserved(key) => self.add_candidate(Candidate::Stored(key)),
-                _ => {}
+        let mut newly_exposing = Vec::new();
+        for key in copy.path_changes.list_unchecked() {
+            self.check_stored_change(copy, key);
+            newly_exposing.extend((self.is_unobserved(key) && self.is_exposing(copy, key)).then_some(key));
+        }
+        let observed = self.observed.clone();
+        let list_exposing = || copy.path_changes.list_exposing(&observed).chain(newly_exposing.iter().copied());
+        let departures = self.find_departures_below_cut(copy, list_exposing().map(drop));
+        for key in departures.unwrap_or_else(|| list_exposing().collect()) {
+            if self.is_unobserved(key) && self.is_exposing(copy, key) {
+                self.add_candidate(Candidate::Stored(key));
             }
         }
     }
 
+    /// The stored departures that a change of the cut can reach, also by way of others. A stored one races no other change.
+    /// `None` if that takes more visits than `budget` has elements.
+    fn find_departures_below_cut(
+        &self,
+        copy: &JobTopology,
+        mut budget: impl Iterator<Item = ()>,
+    ) -> Option<Vec<PathChangeKey>> {
+        let JobTopology { topology, index, path_changes, .. } = copy;
+        let (mut walk, mut departures) = (Walk::default(), Vec::new());
+        budget.next()?;
+        let moved = self
+            .draft
+            .list_merged_parents()
+            .filter(|&(directory, parent)| topology.get_parent(directory).is_some_and(|previous| previous != parent));
+        let changed = self.changes.iter().map(|change| change.directory).chain(moved.map(|(directory, _)| directory));
+        changed.chain(self.draft.list_relocations().map(|each| each.inode)).for_each(|each| walk.add_directory(each));
+        while let Some(directory) = walk.pending.pop() {
+            let children = topology.list_visible_children(directory).chain(index.list_deleted_children(directory));
+            let members = topology.get_members(&directory).iter().copied().filter(|&member| member != directory);
+            let departed = path_changes.list_departures(Some(directory)).inspect(|&key| departures.push(key));
+            for related in children.chain(members).chain(departed.map(|key| key.directory)) {
+                budget.next()?;
+                walk.add_directory(related);
+            }
+        }
+        Some(departures)
+    }
+
     /// Checks the rows that have committed since the last computation, if they concern a directory that the search has passed.
     fn add_local_changes(&mut self, copy: &JobTopology) {
-        for (key, check_state) in copy.path_changes.list_marked() {
-            if check_state != CheckState::Unchecked || self.checked.contains(&key) {
+        for key in copy.path_changes.list_unchecked() {
+            if self.checked.contains(&key) {
                 continue;
             }
             let is_reached = |parent| self.has_all_departures || self.downward.reached.contains(&parent);
@@ -270,8 +304,14 @@ impl Search {
             if is_above && let Some(parent) = self.tree.get_parent(copy, key.directory) {
                 self.lock_ancestors(copy, parent);
             }
-            if (has_left_walk || is_above) && self.check_stored_change(copy, key) {
-                self.tree.clear_cache();
+            if has_left_walk || is_above {
+                let has_gained = self.check_stored_change(copy, key);
+                if self.is_exposing(copy, key) {
+                    self.add_candidate(Candidate::Stored(key));
+                }
+                if has_gained {
+                    self.tree.clear_cache();
+                }
             }
         }
     }
@@ -284,9 +324,6 @@ impl Search {
         });
         if has_gained {
             self.add_start(key.directory);
-        }
-        if self.is_exposing(copy, key) {
-            self.add_candidate(Candidate::Stored(key));
         }
         has_gained
     }

@@ -283,18 +283,23 @@ pub(super) async fn apply_operations(state: &NodeState, step: &mut JobStep, plan
     step.lock_set(plan.locks).await?;
     let mut take_time = state.topology_worker.start_timer();
     let changed_at = step.generate_timestamp();
-    let readers = plan.parts.into_iter().map(|(range, DecodedCut { operations, headers, contexts, contextless_changes })| {
-        let mut outbox = Outbox::with_headers(state, ShardId::TOPOLOGY, headers);
-        move |topology: &Topology| {
-            let mut races = Races { reports: list_reports(&operations, &contexts), path_changes: contextless_changes, ..Races::default() };
-            let mut inodes = Vec::from_iter(list_changes(&operations).map(|(operation, _)| operation.inode));
-            inodes.dedup();
-            let mut updates =
-                apply_changes(read_records(topology, &inodes), &operations, &contexts, &mut races, &mut outbox);
-            updates.iter_mut().for_each(|update| update.record.changed_at = changed_at);
-            (create_exclusions(&updates), (updates, (races, (range, outbox))))
-        }
-    });
+    let readers =
+        plan.parts.into_iter().map(|(range, DecodedCut { operations, headers, contexts, contextless_changes })| {
+            let mut outbox = Outbox::with_headers(state, ShardId::TOPOLOGY, headers);
+            move |topology: &Topology| {
+                let mut races = Races {
+                    reports: list_reports(&operations, &contexts),
+                    path_changes: contextless_changes,
+                    ..Races::default()
+                };
+                let mut inodes = Vec::from_iter(list_changes(&operations).map(|(operation, _)| operation.inode));
+                inodes.dedup();
+                let mut updates =
+                    apply_changes(read_records(topology, &inodes), &operations, &contexts, &mut races, &mut outbox);
+                updates.iter_mut().for_each(|update| update.record.changed_at = changed_at);
+                (create_exclusions(&updates), (updates, (races, (range, outbox))))
+            }
+        });
     let outputs = state.topology_worker.run_readers(step, Vec::from_iter(readers)).await?;
     let (exclusions, (parts, (races, outboxes))): (_, (Vec<Vec<_>>, (Vec<_>, Vec<_>))) = outputs.into_iter().unzip();
     count!("merges.topology_phases.apply_us", time: take_time());
@@ -335,8 +340,12 @@ fn apply_changes(
             let (inode, timestamp) = (update.inode, operation.stamp.timestamp);
             let (context, lost_count) = (contexts.get(&(inode, timestamp)), races.lost_moves.len());
             update.record.merge_change(inode, timestamp, change, context, &mut races.lost_moves);
-            let create_race =
-                || PathChange { directory: inode, former_parent: None, timestamp, context: Some(context.cloned().unwrap_or_default()) };
+            let create_race = || PathChange {
+                directory: inode,
+                former_parent: None,
+                timestamp,
+                context: Some(context.cloned().unwrap_or_default()),
+            };
             let change_count = races.path_changes.len();
             races
                 .path_changes

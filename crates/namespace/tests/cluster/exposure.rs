@@ -248,6 +248,23 @@ fn races_below_equal_barriers_are_neither_compared_nor_read_from_other_shards() 
 }
 
 #[test]
+fn moves_out_of_a_private_directory_are_not_compared_with_a_cut_in_another_subtree() {
+    Simulation::run(1, async |simulation| {
+        let moves =
+            String::from_iter((0..8).map(|index| format!("mkdir private/{index}; mv private/{index} public/{index};")));
+        let cluster = start_race(simulation, "mkdir open/a; mkdir open/b", &[&moves]).await;
+        set_observer(Some(Box::new(|name, _| assert_ne!(name, "namespace.departures_compared"))));
+        for script in ["mv open/a open/b/a", "mv open/b/a open/a"] {
+            run_script(&cluster, 1, script).await;
+            cluster.pull_operations(SiteId(0), &[SiteId(1)]).await;
+        }
+        set_observer(None);
+        run_script(&cluster, 1, "mv private open/private; mv open/a open/b/a").await;
+        assert_eq!(format_restricted_paths(&pull_from_all(&cluster, 0).await).matches("=700").count(), 8);
+    });
+}
+
+#[test]
 fn undone_and_restored_moves_between_open_directories_start_no_search_of_subtrees() {
     Simulation::run(1, async |simulation| {
         let scripts = ["mv open/e public/d/e", "mv public/d open/e/d", "mv open/e open/g"];

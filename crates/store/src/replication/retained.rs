@@ -23,7 +23,8 @@ impl Shards {
         let through = if origin == self.site { replica.marks.published } else { replica.state.received.get(origin) };
         let segment = (after < through).then(|| read_segment(&replica.table, origin, after, through, PAGE_BYTES))?;
         let items = segment.items.into_iter().filter(|item| !item.is_merge_record);
-        let operations = items.map(|item| RemoteOperations { origin, timestamp: item.timestamp, payload: item.payload });
+        let operations =
+            items.map(|item| RemoteOperations { origin, timestamp: item.timestamp, payload: item.payload });
         Some((operations.collect(), segment.through))
     }
 

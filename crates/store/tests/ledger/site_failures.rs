@@ -274,7 +274,11 @@ fn a_restored_site_sends_nothing_while_every_holder_of_its_lost_history_is_cut_o
             simulation.partition_sites(&[&[current], &[outdated, restored]]);
             simulation.sleep(60 * SECOND).await;
             assert_eq!(clients[1].read_counter(Counter::Transfers(2)).await, 0, "seed {seed}");
-            assert_eq!(list_awaited_sites(&cluster, restored).await, [current]);
+            // `outdated` has the record of the first start, which the empty disks lack.
+            match is_emptied {
+                true => assert_eq!(list_restored_sites(&cluster, restored).await, [restored]),
+                false => assert_eq!(list_awaited_sites(&cluster, restored).await, [current]),
+            }
 
             simulation.heal_network();
             if is_relayed {
@@ -427,6 +431,23 @@ fn a_site_that_is_restored_with_a_layout_from_before_an_addition_sends_nothing()
         Client::new(&cluster, 2).transfer_amount().await;
         wait_for_replication(&cluster.administrator, &[restored], &[added], 30 * SECOND).await.unwrap();
 
+        original.restore_nodes(backup);
+        simulation.heal_network();
+        Client::new(&original, 2).transfer_amount().await;
+        simulation.sleep(30 * SECOND).await;
+        assert_eq!(list_restored_sites(&cluster, restored).await, [restored]);
+        assert_eq!(Client::new(&cluster, 0).read_counter(Counter::Transfers(2)).await, 1);
+    });
+}
+
+#[test]
+fn a_restarted_site_whose_layout_lacks_an_added_site_sends_nothing() {
+    Simulation::run(12, async |simulation| {
+        let (original, [first, second, restored]) = (Cluster::start(simulation, 3), SITES);
+        simulation.sleep(5 * SECOND).await;
+        simulation.partition_sites(&[&[first, second, SiteId(3)], &[restored]]);
+        let (backup, cluster) = (original.back_up_site(restored), original.add_site());
+        simulation.sleep(5 * SECOND).await;
         original.restore_nodes(backup);
         simulation.heal_network();
         Client::new(&original, 2).transfer_amount().await;

@@ -126,8 +126,6 @@ a stream whose request a partition has dropped continues only after 10 s.
   So does a deliberate move out of a private directory that races a move or a narrowing of any directory above it.
 - A writer of a file with over eight links names only the first link's directory. If that is private, a racing `ln` restricts the file
   although another link is public.
-- Operations of formats 1 to 3 have no context, so a backlog from before the upgrade is checked only for lost and undone moves.
-- A move that a site has undone before its upgrade has no report. That site restricts the directory when the move is restored, and the others follow. A report at the upgrade
-  would follow the earlier writes in the stream, so it could protect only later ones.
+- Operations of formats 1 to 3 have no context. [What replaces it](bugs/merges/upgrade-exposes-private-write.md) leaves two short exposures.
 - A deliberate move out of a private directory is restricted if it races the report of an undone move above it. So is an undone directory
   that a site merges together with its restoration and a later deliberate move. Both err on the safe side.

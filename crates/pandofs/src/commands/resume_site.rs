@@ -13,7 +13,7 @@ use crate::output::print_line;
 /// Let a restarted site send its writes although some sites have not answered
 ///
 /// A site whose nodes were all stopped cannot tell whether it was restored from a backup, until every other site has answered.
-/// Use this only if no node of SITE was emptied or restored. Otherwise the other sites can diverge for ever.
+/// Use this only if no node of SITE was emptied or restored. Otherwise the sites that merge its writes may have to be rebuilt.
 #[derive(Args)]
 #[command(after_help = "Example:\n  pandofs site resume --cluster /etc/pandofs austin")]
 pub struct ResumeCommand {

@@ -64,7 +64,7 @@ pub(crate) struct Directive {
     pub peer_merged: Vec<VersionVector>,
     /// The greatest complete positions of the other sites that this one hears.
     pub relay_complete: VersionVector,
-    /// Pairs of an origin and a site to which this site relays it.
+    /// Pairs of an origin and a site to which this site relays it. With the own origin, a site to which it may not send yet.
     pub relays: Vec<(SiteId, SiteId)>,
     /// `merged`, or the end of the cut that is being merged.
     pub cut_start: VersionVector,
@@ -214,7 +214,7 @@ impl Merges {
         leader.admission.set_limit(leader.runtime.get_monotonic_time(), call_rate);
         streams.continuity.forget_peers(&directive.retirements);
         let previous = streams.directive.replace(directive.clone());
-        if previous.is_verified != directive.is_verified {
+        if previous.is_verified != directive.is_verified || previous.relays != directive.relays {
             streams.get_log(self.shards.site).changed.notify_waiters();
         }
         let published = directive.published.max(self.shards.get_replica(leader.shard).borrow().marks.published);

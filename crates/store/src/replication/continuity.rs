@@ -21,6 +21,7 @@ use serde::{Deserialize, Serialize};
 
 use super::Replication;
 use crate::StoreError;
+use crate::merge::poll::Directive;
 use crate::replication::log::read_segment;
 use crate::shard::leader::Leader;
 use crate::shard::rows::ShardState;
@@ -54,9 +55,11 @@ impl ContinuityChecks {
 }
 
 impl Replication {
-    /// Call after a peer has answered. Succeeds when `leader` may send the site's own log.
-    pub(crate) async fn confirm_history(&self, leader: &Leader) -> Result<(), StoreError> {
-        while !leader.streams.directive.borrow().is_verified {
+    /// Call after `peer` has answered. Succeeds when `leader` may send it the site's own log.
+    pub(crate) async fn confirm_history(&self, leader: &Leader, peer: SiteId) -> Result<(), StoreError> {
+        let is_held =
+            |directive: &Directive| !directive.is_verified || directive.relays.contains(&(self.shards.site, peer));
+        while is_held(&leader.streams.directive.borrow()) {
             leader.streams.get_log(self.shards.site).changed.notified().await;
         }
         let is_refused = leader.streams.continuity.list_restored_sites(self.shards.site).contains(&self.shards.site);
@@ -75,7 +78,8 @@ impl Replication {
         let replica = self.shards.get_replica(leader.shard).borrow();
         let (site, state) = (self.shards.site, &replica.state);
         let (last_trimmed, imported) = (state.last_trimmed_items.get(origin), state.imported.get(origin));
-        if position.through > leader.streams.get_log(origin).available.get()
+        if leader.streams.directive.borrow().retirements.get(peer).is_some()
+            || position.through > leader.streams.get_log(origin).available.get()
             || position.last_item.is_some() && position.last_item == state.get_position(origin).last_item
         {
             return Ok(());

@@ -49,6 +49,8 @@ pub(crate) struct Gossip {
     min_term: u64,
     /// For the own report.
     pub awaited_sites: Vec<SiteId>,
+    /// The peers whose positions the verification has yet to compare, even if it does not wait for them. Followers copy it with the result.
+    pub unchecked_peers: Vec<SiteId>,
     pub origin_tracker: OriginTracker,
     /// By peer.
     pub(super) lease_listings: BTreeMap<SiteId, LeaseListing>,
@@ -74,11 +76,12 @@ impl Gossip {
         self.iterate().any(|(relay, _)| can_hear(site, relay) && can_hear(relay, origin))
     }
 
-    /// Pairs of an origin and a site that asks `site` to relay it.
+    /// Pairs of an origin and a site that asks `site` to relay it. A pair with the origin `site` has one of `unchecked_peers`.
     pub fn list_relay_duties(&self, site: SiteId) -> Vec<(SiteId, SiteId)> {
         let requests =
             self.iterate().flat_map(|(peer, report)| report.relay_requests.iter().map(move |pair| (peer, pair)));
-        requests.filter(|(_, (_, relay))| *relay == site).map(|(peer, &(origin, _))| (origin, peer)).collect()
+        let duties = requests.filter(|(_, (_, relay))| *relay == site).map(|(peer, &(origin, _))| (origin, peer));
+        duties.chain(self.unchecked_peers.iter().map(|&peer| (site, peer))).collect()
     }
 
     /// For each origin, the timestamp up to which every other site has settled.
@@ -186,6 +189,9 @@ impl Replication {
         gossip.last_contact = vec![leader.runtime.get_monotonic_time(); site_count];
         for peer in self.shards.list_peer_sites() {
             leader.spawn(self.clone().send_gossip(peer));
+        }
+        if !self.is_verified() {
+            gossip.unchecked_peers = self.shards.list_peer_sites().collect();
         }
         gossip.stalls.clear();
         gossip.lease_listings.clear();

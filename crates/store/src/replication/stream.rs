@@ -73,6 +73,9 @@ pub(crate) enum PeerRequest {
     Probe(SiteId),
     /// For the topology shard.
     Gossip { sender: SiteId, reports: Vec<SiteReport> },
+    /// Like `Probe`, from protocol 5 on. It fails if one of the `positions` of `sender` is on another history than the receiver's
+    /// inbox, because the log of `origin` can depend on that.
+    CheckedProbe { origin: SiteId, sender: SiteId, positions: Vec<(SiteId, StreamPosition)> },
 }
 
 /// A leader's view of the log of one origin.
@@ -195,6 +198,15 @@ impl Replication {
         }
     }
 
+    fn create_probe(&self, leader: &Leader, origin: SiteId, peer: SiteId) -> PeerRequest {
+        if !self.shards.router.network.get_protocol_gate().is_open() {
+            return PeerRequest::Probe(origin);
+        }
+        let third_sites = self.shards.list_peer_sites().filter(|&site| site != peer);
+        let positions = third_sites.map(|site| (site, leader.streams.get_log(site).accepted.get())).collect();
+        PeerRequest::CheckedProbe { origin, sender: self.shards.site, positions }
+    }
+
     /// Returns the position of `peer`, if the stream can continue there.
     async fn probe_receiver(
         &self,
@@ -204,7 +216,7 @@ impl Replication {
         timeout: Duration,
     ) -> Result<u64, StoreError> {
         let get_last_trimmed = || self.get_last_trimmed(leader, origin);
-        let (last_trimmed, probe) = (get_last_trimmed(), PeerRequest::Probe(origin));
+        let (last_trimmed, probe) = (get_last_trimmed(), self.create_probe(leader, origin, peer));
         let position: StreamPosition =
             self.shards.router.call_leader(peer, leader.shard, Service::Stream, &probe, timeout).await?;
         if origin != self.shards.site {
@@ -222,7 +234,7 @@ impl Replication {
         let restored_site = match check_continuity(&leader.table, origin, get_last_trimmed(), position) {
             Continuity::Intact => {
                 leader.streams.continuity.record_result(peer, origin, None);
-                return self.confirm_history(leader).await.map(|()| position.through);
+                return self.confirm_history(leader, peer).await.map(|()| position.through);
             }
             // The receiver has advanced, and the log was trimmed, since it answered.
             Continuity::ReceiverLostItems if position.through >= last_trimmed => return Err(StoreError::Aborted),
@@ -338,12 +350,22 @@ impl Replication {
         leader: Rc<Leader>,
         request: PeerRequest,
     ) -> impl Future<Output = Result<StreamPosition, StoreError>> {
-        let is_probe = matches!(request, PeerRequest::Probe(_));
+        let is_probe = matches!(request, PeerRequest::Probe(_) | PeerRequest::CheckedProbe { .. });
+        let is_peer = |site| self.shards.list_peer_sites().any(|peer| peer == site);
         let accepted = match request {
-            PeerRequest::Probe(origin) | PeerRequest::Batch(Batch { origin, .. })
-                if !self.shards.list_peer_sites().any(|peer| peer == origin) =>
+            PeerRequest::Probe(origin)
+            | PeerRequest::CheckedProbe { origin, .. }
+            | PeerRequest::Batch(Batch { origin, .. })
+                if !is_peer(origin) =>
             {
                 Err(StoreError::InvalidRequest)
+            }
+            PeerRequest::CheckedProbe { sender, .. } if !is_peer(sender) => Err(StoreError::InvalidRequest),
+            PeerRequest::CheckedProbe { origin, sender, positions } => {
+                let mut positions = positions.into_iter().filter(|&(site, _)| is_peer(site));
+                let result =
+                    positions.try_for_each(|(site, position)| self.compare_inbox(&leader, sender, site, position));
+                result.map(|()| (leader.streams.get_log(origin).accepted.get(), None))
             }
             PeerRequest::Probe(origin) => Ok((leader.streams.get_log(origin).accepted.get(), None)),
             PeerRequest::Batch(batch) => {

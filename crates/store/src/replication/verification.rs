@@ -6,6 +6,8 @@
 //! The result stays in memory, where no backup restores it, so it outlasts failovers and rolling restarts only as a copy. It
 //! holds for one history, so a topology replica copies it only once it has that log, and the other shards take it from the polls.
 //!
+//! A peer that is not waited for is still compared, on all shards, before any shard sends to it.
+//!
 //! Each such start first publishes a *start record*. So a peer that has heard an earlier start reveals a restore from before that,
 //! even if it has missed every write, and even if an administrator has waived the other answers.
 //!
@@ -79,7 +81,7 @@ enum Request {
 struct Reply {
     is_confirmed: bool,
     position: StreamPosition,
-    /// The sites with which the shard has had contact.
+    /// The sites with which the shard has had contact. For `IsEpochVerified`, the unchecked peers.
     known_sites: Vec<SiteId>,
     /// In the cluster file of the node that has `position`.
     site_count: usize,
@@ -114,19 +116,28 @@ pub async fn wait_for_verification(router: &ShardRouter, sites: impl Iterator<It
 }
 
 /// Returns when the replica `index` of the topology shard of `site` confirms `request`.
-async fn poll_replica(router: &ShardRouter, site: SiteId, index: usize, request: Request) {
-    while !ask_replica(router, site, index, request, MAX_RETRY_DELAY).await {
-        router.runtime.sleep(RETRY_DELAY).await;
+async fn poll_replica(router: &ShardRouter, site: SiteId, index: usize, request: Request) -> Reply {
+    loop {
+        match ask_replica(router, site, index, request, MAX_RETRY_DELAY).await {
+            Some(reply) => return reply,
+            None => router.runtime.sleep(RETRY_DELAY).await,
+        }
     }
 }
 
-/// Returns whether the replica `index` of the topology shard of `site` has confirmed `request`.
-async fn ask_replica(router: &ShardRouter, site: SiteId, index: usize, request: Request, timeout: Duration) -> bool {
+/// The reply of the replica `index` of the topology shard of `site`, if it has confirmed `request`.
+async fn ask_replica(
+    router: &ShardRouter,
+    site: SiteId,
+    index: usize,
+    request: Request,
+    timeout: Duration,
+) -> Option<Reply> {
     let shard = ShardId::TOPOLOGY;
     let address = router.layout.get_shard_address(router.list_replicas(site, shard)[index], shard);
     let reply = router.network.call(address, Service::History, encode(&Envelope::new(shard, 0, request)), timeout);
     let reply = reply.await.ok().and_then(|payload| decode::<Envelope<Result<Reply, RouteError>>>(&payload).ok());
-    reply.is_some_and(|reply| reply.body.is_ok_and(|reply| reply.is_confirmed))
+    reply?.body.ok().filter(|reply| reply.is_confirmed)
 }
 
 /// A start record is a merge record without dependencies.
@@ -149,11 +160,11 @@ impl Replication {
         self.shards.router.runtime.spawn(self.clone().copy_verification());
     }
 
-    async fn poll_own_replicas(&self, request: Request) {
+    async fn poll_own_replicas(&self, request: Request) -> Reply {
         // Each replica is asked on its own, so that a silent one delays nothing.
         let polls = (0..REPLICA_COUNT)
             .map(|index| Box::pin(poll_replica(&self.shards.router, self.shards.site, index, request)));
-        select_all(polls).await;
+        select_all(polls).await.0
     }
 
     fn find_epoch(&self) -> Option<u64> {
@@ -173,8 +184,12 @@ impl Replication {
         loop {
             if let Some(epoch) = self.find_epoch().filter(|_| !self.is_verified()) {
                 let confirmation = self.poll_own_replicas(Request::IsEpochVerified(epoch));
-                let result = runtime.run_with_timeout(CALL_TIMEOUT, confirmation).await;
-                self.verification.raise_epoch(result.ok().map(|()| epoch));
+                if let Ok(reply) = runtime.run_with_timeout(CALL_TIMEOUT, confirmation).await {
+                    self.verification.raise_epoch(Some(epoch));
+                    if !self.shards.is_leading(ShardId::TOPOLOGY) {
+                        self.gossip.borrow_mut().unchecked_peers = reply.known_sites;
+                    }
+                }
             } else {
                 runtime.sleep(RETRY_DELAY).await;
             }
@@ -199,6 +214,17 @@ impl Replication {
             select(pin!(join(checks, find_founder)), pin!(self.evaluate_evidence(&leader, &peers, &evidence))).await;
         }
         self.gossip.borrow_mut().awaited_sites.clear();
+        let (peers, evidence) = (self.list_active_peers(), RefCell::default());
+        let check_unless_retired = async |peer| {
+            let wait_for_retirement = async {
+                while self.list_active_peers().contains(&peer) {
+                    leader.runtime.sleep(MAX_RETRY_DELAY).await;
+                }
+            };
+            select(pin!(self.check_peer(peer, &peers, &evidence)), pin!(wait_for_retirement)).await;
+        };
+        let unchecked_peers = self.gossip.borrow().unchecked_peers.clone();
+        join_all(unchecked_peers.into_iter().map(check_unless_retired)).await;
     }
 
     fn list_active_peers(&self) -> Vec<SiteId> {
@@ -243,7 +269,7 @@ impl Replication {
             let (Reply { is_confirmed: is_serving, position, known_sites, site_count, map_version }, _) =
                 select_ok(receivers.iter().map(ask_site)).await?;
             // The cluster file can have been restored too, and the site that it lacks cannot be asked.
-            if site_count > router.layout.sites.len() {
+            if site_count > router.layout.sites.len() && !self.is_verified() {
                 if !mem::replace(&mut evidence.borrow_mut().is_layout_outdated, true) {
                     tracing::error!("the cluster file of this node lacks a site that was added; no write is sent");
                 }
@@ -266,6 +292,7 @@ impl Replication {
             }
         };
         join_all(router.layout.list_shards().map(check_shard)).await;
+        self.gossip.borrow_mut().unchecked_peers.retain(|&other| other != peer);
         let evidence = &mut *evidence.borrow_mut();
         evidence.checked_peers.insert(peer);
         evidence.first_answer_at.get_or_insert(router.runtime.get_monotonic_time());
@@ -289,7 +316,11 @@ impl Replication {
         let is_peer = |other| self.shards.list_peer_sites().any(|peer| peer == other);
         let is_confirmed = match request {
             Request::IsVerified => self.is_verified(),
-            Request::IsEpochVerified(epoch) => self.verification.epoch.get() == Some(epoch),
+            Request::IsEpochVerified(epoch) => {
+                let (is_confirmed, known_sites) =
+                    (self.verification.epoch.get() == Some(epoch), self.gossip.borrow().unchecked_peers.clone());
+                return Ok(Reply { is_confirmed, known_sites, ..Reply::default() });
+            }
             Request::IsFounder => self.shards.consensus.has_founded(ShardId::TOPOLOGY),
             Request::Accept if shard == ShardId::TOPOLOGY => {
                 get_leader()?;

@@ -321,9 +321,17 @@ fn a_peer_that_has_heard_a_later_start_refuses_a_resumed_site() {
         restart_site(&cluster, restored);
         simulation.sleep(10 * SECOND).await;
         simulation.partition_sites(&[&[current, restored], &[outdated]]);
+        Client::new(&cluster, 2).transfer_amount().await;
+        wait_for_replication(&cluster.administrator, &[restored], &[current], 30 * SECOND).await.unwrap();
         resume_restored_site(&cluster, || cluster.restore_nodes(backup)).await;
         assert_eq!(Client::new(&cluster, 1).read_counter(Counter::Transfers(2)).await, 0);
         assert_eq!(list_restored_sites(&cluster, restored).await, [restored]);
+
+        simulation.heal_network();
+        retire_sites(&cluster.administrator, &[restored], 10 * SECOND).await.unwrap();
+        let survivors = [current, outdated];
+        wait_for_all_origins(&cluster.administrator, &survivors, &survivors, 30 * SECOND).await.unwrap();
+        assert_eq!(Client::new(&cluster, 1).read_counter(Counter::Transfers(2)).await, 1);
     });
 }
 
@@ -349,6 +357,8 @@ fn a_site_that_holds_a_second_history_is_refused_and_passes_it_to_no_other() {
             simulation.sleep(30 * SECOND).await;
             assert_eq!(clients[0].read_counter(Counter::Transfers(2)).await, 3, "seed {seed}");
             assert_eq!(clients[1].read_counter(Counter::Transfers(2)).await, 1, "seed {seed}");
+            // That transfer depends on the first history.
+            assert_eq!(clients[1].read_counter(Counter::Transfers(0)).await, 0, "seed {seed}");
             assert_eq!(list_restored_sites(&cluster, outdated).await, [outdated, restored]);
             assert_eq!(clients[1].try_transfer().await, Err(RouteError::Rejected));
             for (origin, target) in [(current, outdated), (outdated, current)] {

@@ -1,0 +1,39 @@
+# Two histories of one origin
+
+## Problem
+
+`site resume` and `site create` let a site send without the answers of all others. If it had lost history, some sites
+[merged one history and some the other](bugs/membership/second-history-splits-other-sites.md).
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| A new origin id for each unverified start | It alone would keep all sites, and let a site send [beside a cut-off one](restart-during-partition.md). One id names a site in routing, version vectors, inode numbers and retirements, and a site would have to merge its own former origin. Not built. |
+| Merge both histories under one id | Unsound. Both allocate inode numbers from the same counter, and the merge rules take two operations of one origin as ordered. |
+| A running hash of each stream | It needs a new field in each shard's state and in each batch, and existing logs have no start value. |
+| **Compare the last item at every append** | Built. As in Raft, two logs with a common item are then equal up to it, so a nanosecond timestamp does the work of the hash, also for old logs. |
+
+## What was built
+
+- A relay compares the receiver's position with its inbox, as the origin did. A receiver refuses a batch that contradicts its last item, and a sender
+  no longer skips to a position that it has not compared.
+- The first version stopped there. The site with the later history then still merged the other's own operations, whose dependencies it
+  seemed to have. A probe now carries the sender's positions of all third origins, so that stream does not start.
+- The site that has got further refuses itself. The other has merged nothing that depends on the later history, because it lacks those timestamps.
+  So the existing refusal and retirement are the repair, and no report needed a new field.
+
+Detection alone costs a healthy site. Three rules make that rare:
+
+- Each unverified start publishes a merge record. A backup of a stopped site lacks the record of the next start, so any peer that has heard that start refuses it.
+- That record at first stopped only the topology shard. A data shard still filled the peer's inbox, which then refused the first history from a relay.
+  So no shard sends to a peer before all have been compared with it, also after `site resume`. Leaderships move just after a start, so the followers copy the list of those peers.
+- A founder waits for the first other site of the cluster file. Two foundings then share a witness, which has the record of the first.
+  [An earlier fix](bugs/membership/k4-restore-before-first-contact.md) rejected this, because it holds the writes of a deployment that starts that site last. `status` names the site, and `site resume` waives it.
+
+## Limits
+
+- A resumed site whose reachable peers have heard nothing since the backup still sends a second history, and those peers must be rebuilt.
+- Sites compare when a stream starts. One that is running while the fork arises can pass dependent operations until the relay's probe, which follows a stall of 5 s.
+- The refusal is in memory. After a failover, the site accepts writes until the next probe of a site with the other history.
+- A third site that receives both histories from two relays at once can mix them, if neither has an item where their batches overlap. The two relays still find the fork.

@@ -23,13 +23,19 @@
 - The site that has got further refuses itself. The other has merged nothing that depends on the later history, because it lacks those timestamps.
   So the existing refusal and retirement are the repair, and no report needed a new field.
 
-Detection alone costs a healthy site. Three rules make that rare:
+Detection alone costs a healthy site. Two rules make that rare:
 
 - Each unverified start publishes a merge record. A backup of a stopped site lacks the record of the next start, so any peer that has heard that start refuses it.
 - That record at first stopped only the topology shard. A data shard still filled the peer's inbox, which then refused the first history from a relay.
   So no shard sends to a peer before all have been compared with it, also after `site resume`. Leaderships move just after a start, so the followers copy the list of those peers.
-- A founder waits for the first other site of the cluster file. Two foundings then share a witness, which has the record of the first.
-  [An earlier fix](bugs/membership/k4-restore-before-first-contact.md) rejected this, because it holds the writes of a deployment that starts that site last. `status` names the site, and `site resume` waives it.
+
+## A second founding: an attempt that was removed
+
+A founder waited for the first other site of the cluster file, so two foundings shared a witness that had the record of the first. That passed
+`recreated_site_splits_other_sites`, and failed `emptied_site_is_not_founded_again`, in which the first and the third site exchange a file alone.
+`failed_first_start_holds_writes` needs the same of the first and the second. No witness is in both pairs, and the second founding sees exactly what a first one does.
+Only the order of the two `site create` commands differs in that case, and a rule on that would fail with the other order. So while any two new sites may
+exchange writes, only a new origin id can prevent this fork.
 
 ## Limits
 

@@ -7,12 +7,14 @@ healthy, and `sync` succeeded.
 
 **Cause.** Only the origin compared a receiver's last item with its log. A relay appended the second history to the first, and the last items then matched.
 
-**Fix.** [The design](../../second-histories.md) has four parts: every sender and receiver compares, a stream starts only after the third origins were compared,
-each unverified start publishes a record, and two foundings share a witness.
+**Fix.** [The design](../../second-histories.md) has three parts: every sender and receiver compares, a stream starts only after the third origins were compared,
+and each unverified start publishes a record.
 
-**Cost.** A new site holds its writes until the first other site of the cluster file has answered. A site that is restored from before an idle run is now refused.
+**Remains.** The second `site create` is now reported, and the runbook repairs it. It is not prevented, so `recreated_site_splits_other_sites`, which repairs nothing, still fails.
+
+**Cost.** A site that is restored from before an idle run is now refused.
 A probe carries one position for each site. Not measured.
 
-**Tests.** `resumed_restored_site_splits_other_sites`, `recreated_site_splits_other_sites`, `second_history_is_reported_and_repaired`,
+**Tests.** `resumed_restored_site_splits_other_sites`, `second_history_is_reported_and_repaired`,
 `a_site_that_holds_a_second_history_is_refused_and_passes_it_to_no_other`, `a_peer_that_has_heard_a_later_start_refuses_a_resumed_site` and
-`a_site_that_is_founded_twice_sends_one_history`.
+`a_second_founding_that_reaches_another_peer_is_reported`.

@@ -12,8 +12,7 @@
 //! even if it has missed every write, and even if an administrator has waived the other answers.
 //!
 //! While a process runs that has founded the site, a site with which no answering one has ever had contact is not waited for.
-//! Later it is, because a backup can be older than any contact. The first peer in the layout is always waited for: two foundings of one
-//! site must have a peer in common.
+//! Later it is, because a backup can be older than any contact.
 
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeSet;
@@ -241,9 +240,7 @@ impl Replication {
                 let mut missing =
                     Vec::from_iter(peers.iter().copied().filter(|peer| !evidence.checked_peers.contains(peer)));
                 let is_complete = missing.is_empty();
-                let is_witness = |peer| evidence.first_answer_at.is_some() && peers.first() == Some(&peer);
-                missing
-                    .retain(|&peer| !evidence.is_new_site || evidence.known_sites.contains(&peer) || is_witness(peer));
+                missing.retain(|peer| !evidence.is_new_site || evidence.known_sites.contains(peer));
                 let has_timed_out = evidence.first_answer_at.is_some_and(|time| now >= time + ANSWER_TIMEOUT);
                 if is_complete || missing.is_empty() && has_timed_out {
                     return self.set_verified();

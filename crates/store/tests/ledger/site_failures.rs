@@ -374,31 +374,22 @@ fn a_site_that_holds_a_second_history_is_refused_and_passes_it_to_no_other() {
 }
 
 #[test]
-fn a_site_that_is_founded_twice_sends_one_history() {
-    for (seed, first_index) in [(15, 0), (16, 1)] {
-        Simulation::run(seed, async |simulation| {
-            let (cluster, founded) = (Cluster::start(simulation, 3), SITES[2]);
-            let empty_disks = cluster.back_up_site(founded);
-            for (peer_index, transfer_count) in [(first_index, 3), (1 - first_index, 1)] {
-                simulation.heal_network();
-                simulation.partition_sites(&[&[SITES[peer_index], founded], &[SITES[1 - peer_index]]]);
-                if peer_index != first_index {
-                    cluster.restore_nodes(empty_disks.clone());
-                }
-                let client = Client::new(&cluster, 2);
-                for _ in 0..transfer_count {
-                    client.transfer_amount().await;
-                }
-                simulation.sleep(15 * SECOND).await;
-            }
+fn a_second_founding_that_reaches_another_peer_is_reported() {
+    Simulation::run(15, async |simulation| {
+        let (cluster, [first, second, founded]) = (Cluster::start(simulation, 3), SITES);
+        let mut empty_disks = Some(cluster.back_up_site(founded));
+        for (peer, other) in [(first, second), (second, first)] {
             simulation.heal_network();
-            simulation.sleep(30 * SECOND).await;
-            for index in 0..2 {
-                let transfer_count = Client::new(&cluster, index).read_counter(Counter::Transfers(2)).await;
-                assert_eq!(transfer_count, [3, 1][first_index], "seed {seed}");
-            }
-        });
-    }
+            simulation.partition_sites(&[&[peer, founded], &[other]]);
+            empty_disks.take_if(|_| peer == second).into_iter().for_each(|disks| cluster.restore_nodes(disks));
+            Client::new(&cluster, 2).transfer_amount().await;
+            wait_for_replication(&cluster.administrator, &[founded], &[peer], 30 * SECOND).await.unwrap();
+        }
+        simulation.heal_network();
+        simulation.sleep(20 * SECOND).await;
+        assert_eq!(Client::new(&cluster, 0).read_counter(Counter::Transfers(2)).await, 1);
+        assert_eq!(list_restored_sites(&cluster, second).await, [second, founded]);
+    });
 }
 
 #[test]

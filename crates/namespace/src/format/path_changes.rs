@@ -9,7 +9,6 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use pandofs_crdt::{OperationContext, PathChange};
-use pandofs_runtime::probe;
 use pandofs_store::{
     Interrupt, LockMode, RemoteOperations, RequestId, Store, StoreError, Transaction, VersionVector, WriteBatch,
 };
@@ -98,7 +97,6 @@ async fn store_changes(
     if writes.is_empty() {
         return Ok(());
     }
-    probe!("namespace.earlier_path_changes_stored");
     run_transaction(store, shard, |transaction| {
         transaction.lock(ShardId::TOPOLOGY, DEPARTURE_LOCK, LockMode::Shared)?;
         writes.iter().for_each(|write| transaction.write(ShardId::TOPOLOGY, write));

@@ -31,3 +31,17 @@ owner as a member only if a directory above the target admits that user in no ot
 
 `admin/tests/cluster/interrupted_copies.rs` halts each command after each poll of its future, and reads the whole tree. A halted command has left what a crash would.
 Its first failures were its own: the size of a directory is a digest of its entries, and the record of a tag is a new, public file.
+The diff first listed every replaced file with several links as `modified`, so a restored tree differed from its snapshot. A run by hand showed that; the replay cannot.
+
+## Cost
+
+Seconds for 102,000 small files at one site, in two alternating runs of release builds, on four cores of a loaded machine.
+
+| Command | 0.4.0 | Now |
+|---|---|---|
+| `clone` | 4.0, 3.9 | 2.8, 3.2 |
+| `restore` to a new path | 4.2, 4.4 | 3.0, 3.1 |
+| `restore`, every file changed | 12.5, 10.7 | 11.9, 10.8 |
+| `restore`, nothing changed | 1.6, 1.5 | 1.5, 1.2 |
+| `tag create` | 6.0, 4.5 | 5.7, 4.6 |
+| `diff` | 1.5, 1.5 | 1.4, 1.2 |

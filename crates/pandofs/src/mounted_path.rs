@@ -7,11 +7,14 @@ use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, bail};
 use pandofs_client::Conflict;
 use pandofs_dev::UsageError;
 use pandofs_fuse::MountControl;
 use pandofs_protocol::SNAPSHOT_DIRECTORY_NAME;
+
+use crate::resolved_path::{ResolvedPath, format_descriptor_path};
+use crate::tree_path::TreePath;
 
 pub struct MountedPath {
     /// Absolute. Only its last component can be a symbolic link.
@@ -61,9 +64,22 @@ impl MountedPath {
         })
     }
 
-    /// `path` is `directory` or one of its entries, and `control` is that directory.
-    pub fn from_directory(path: PathBuf, directory: PathBuf, control: File) -> Self {
-        Self { path, directory, control: MountControl(control) }
+    /// Like [`Self::open`], with the rules of [`ResolvedPath::resolve_for_change`].
+    pub fn open_for_change(argument: &Path, follows_last_link: bool) -> Result<Self> {
+        TreePath::check_existence(argument, "PATH")?;
+        let resolved = ResolvedPath::resolve_for_change(argument, follows_last_link)?;
+        let (path, directory) = (resolved.get_path(), resolved.directory_path);
+        if resolved.remainder.iter().nth(1).is_some() {
+            bail!(UsageError(format!("PATH {argument:?} does not exist")));
+        }
+        let control = File::open(format_descriptor_path(&resolved.directory))
+            .with_context(|| format!("cannot open {directory:?}"))?;
+        Ok(Self { path, directory, control: MountControl(control) })
+    }
+
+    /// The open [`Self::directory`].
+    pub fn get_directory_file(&self) -> &File {
+        &self.control.0
     }
 
     fn open_with(argument: &Path, open_control: fn(&Path, &Path) -> io::Result<File>) -> Result<Self> {

@@ -2,7 +2,7 @@
 
 use std::ffi::OsString;
 use std::io::{self, ErrorKind};
-use std::os::fd::{AsFd, OwnedFd};
+use std::os::fd::{AsFd, AsRawFd, OwnedFd};
 use std::os::unix::ffi::OsStringExt;
 use std::path::{Path, PathBuf};
 
@@ -42,6 +42,11 @@ enum Step {
 /// Opens `name` as an `O_PATH` descriptor, also if it is a symbolic link.
 pub fn open_entry(directory: impl AsFd, name: impl AsRef<Path>) -> io::Result<OwnedFd> {
     Ok(openat(directory, name.as_ref(), OFlags::PATH | OFlags::NOFOLLOW | OFlags::CLOEXEC, Mode::empty())?)
+}
+
+/// A path that leads to the file of `descriptor`, for the calls that take no descriptor.
+pub fn format_descriptor_path(descriptor: &impl AsRawFd) -> PathBuf {
+    format!("/proc/self/fd/{}", descriptor.as_raw_fd()).into()
 }
 
 /// In reverse order. A trailing slash becomes `.`.

@@ -97,10 +97,8 @@ impl Entry {
         self.match_index.is_none() && !self.is_omitted
     }
 
-    fn find_change(&self, newer: &Self) -> Option<ChangeKind> {
+    fn find_change(&self, newer: &Self, has_other_links: bool) -> Option<ChangeKind> {
         let (old, new, hashes) = (&self.attributes, &newer.attributes, self.hashes.zip(newer.hashes));
-        let has_other_links =
-            !self.is_directory() && self.get_number() != newer.get_number() && old.link_count.max(new.link_count) > 1;
         if hashes.map_or(old.version != new.version, |(old, new)| old[0] != new[0])
             || old.device != new.device
             || has_other_links
@@ -242,9 +240,25 @@ impl PathTable {
     }
 }
 
+/// The old and the new inode number of each replaced file that has left or joined the hard links of another name.
+fn list_relinked_pairs(old: &[Entry], new: &[Entry]) -> BTreeSet<(u64, u64)> {
+    let get_pair = |entry: &Entry| Some((old[entry.match_index?].get_number(), entry.get_number()));
+    let mut pairs = BTreeSet::from_iter(new.iter().filter_map(get_pair));
+    let (mut old_counts, mut new_counts) = (BTreeMap::<u64, usize>::new(), BTreeMap::<u64, usize>::new());
+    for &(old_number, new_number) in &pairs {
+        *old_counts.entry(old_number).or_default() += 1;
+        *new_counts.entry(new_number).or_default() += 1;
+    }
+    pairs.retain(|(old_number, new_number)| {
+        old_number != new_number && old_counts[old_number].max(new_counts[new_number]) > 1
+    });
+    pairs
+}
+
 fn list_changes(old: &[Entry], new: &[Entry]) -> TreeDiff {
     let mut table = PathTable { components: vec![(TOP, Bytes::new())], indexes: BTreeMap::new() };
     let (mut old_paths, mut new_paths) = (BTreeMap::new(), BTreeMap::new());
+    let relinked_pairs = list_relinked_pairs(old, new);
     let (mut changes, mut unreadable_paths) = (Vec::new(), Vec::new());
     for (index, entry) in new.iter().enumerate().filter(|(_, entry)| !entry.is_omitted) {
         let mut kinds = vec![(ChangeKind::Created, None)];
@@ -254,7 +268,14 @@ fn list_changes(old: &[Entry], new: &[Entry]) -> TreeDiff {
             let is_renamed = (previous.parent_index, &previous.name) != (parent_match, &entry.name);
             let rename =
                 is_renamed.then(|| (ChangeKind::Renamed, Some(table.add_path(old, &mut old_paths, old_index))));
-            kinds = rename.into_iter().chain(previous.find_change(entry).map(|kind| (kind, None))).collect();
+            kinds = rename
+                .into_iter()
+                .chain(
+                    previous
+                        .find_change(entry, relinked_pairs.contains(&(previous.get_number(), entry.get_number())))
+                        .map(|kind| (kind, None)),
+                )
+                .collect();
         }
         for (kind, old_path) in kinds {
             let path = table.add_path(new, &mut new_paths, index);

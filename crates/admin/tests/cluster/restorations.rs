@@ -1,6 +1,6 @@
 //! Single situations in which a restoration replaces files.
 
-use pandofs_admin::{AdminClient, ExistingNames};
+use pandofs_admin::{AdminClient, ChangeKind, ExistingNames};
 use pandofs_client::{AttributeChanges, Credentials, Inode};
 use pandofs_protocol::{FilesetId, PolicySetting};
 
@@ -100,5 +100,25 @@ fn a_directory_that_another_user_has_prepared_is_narrowed_at_every_level() {
         let report = restore_path(&root, &snapshot, &split_path("a"), ExistingNames::Replace).await;
         assert_eq!((report.file_count, &report.failures[..]), (1, &[][..]));
         assert!(other.lookup(open_directory, b"f").await.is_err() && owner.read_file(b"a/b/f").await.is_ok());
+    });
+}
+
+#[test]
+fn a_diff_lists_a_replaced_file_only_if_its_hard_links_differ() {
+    run_test(6, async |fixture| {
+        let (root, top) = (AdminClient::new(&fixture.create_client(AUSTIN)), split_path("a"));
+        run_script(&fixture, &root, "", "mkdir a; write a/f; ln a/f a/g").await;
+        let snapshot = root.create_snapshot("first", None).await.unwrap();
+        let list_changes = async || {
+            let tops = (root.find_tree_file(Some(&snapshot), &top).await, root.find_tree_file(None, &top).await);
+            let diff = root.diff_trees(tops.0.unwrap(), tops.1.unwrap()).await.unwrap();
+            Vec::from_iter(diff.changes.iter().map(|change| (diff.format_path(change.path), change.kind)))
+        };
+        clone_path(&root, "a/g", "copy").await;
+        run_script(&fixture, &root, "", "mv copy a/g").await;
+        assert_eq!(list_changes().await, [("g".into(), ChangeKind::Modified)]);
+        run_script(&fixture, &root, "", "rm a/f; rm a/g").await;
+        restore_path(&root, &snapshot, &top, ExistingNames::Replace).await;
+        assert_eq!(list_changes().await, []);
     });
 }

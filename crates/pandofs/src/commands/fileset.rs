@@ -143,7 +143,14 @@ fn parse_user(text: &str) -> Result<u32, String> {
 
 /// Follows symbolic links.
 fn open_path(path: &Path) -> Result<MountedPath> {
-    let mounted = MountedPath::open(&path.canonicalize().unwrap_or_else(|_| path.into()))?;
+    check_live_path(MountedPath::open(&path.canonicalize().unwrap_or_else(|_| path.into()))?, path)
+}
+
+fn open_path_for_change(path: &Path) -> Result<MountedPath> {
+    check_live_path(MountedPath::open_for_change(path, true)?, path)
+}
+
+fn check_live_path(mounted: MountedPath, path: &Path) -> Result<MountedPath> {
     if mounted.path.iter().any(|name| name == SNAPSHOT_DIRECTORY_NAME) {
         bail!(UsageError(format!("PATH {path:?} is in a snapshot, which belongs to no fileset")));
     }
@@ -186,7 +193,7 @@ fn create_fileset(path: &Path, is_json: bool) -> Result<()> {
     else {
         bail!(UsageError(format!("PATH {path:?} does not end with a name that a directory can have")));
     };
-    let mounted = open_path(parent)?;
+    let mounted = open_path_for_change(parent)?;
     if mounted.path != mounted.directory {
         bail!(UsageError(format!("the parent of PATH {path:?} is not a directory")));
     }
@@ -203,7 +210,7 @@ impl SetCommand {
         } else if self.snapshots == Some(Switch::Off) {
             bail!(UsageError("`--snapshots off` is not supported by this version of PandoFS".into()));
         }
-        let mounted = open_path(&self.path)?;
+        let mounted = open_path_for_change(&self.path)?;
         if mounted.path != mounted.directory {
             bail!(UsageError(format!("PATH {:?} is not a directory", self.path)));
         }

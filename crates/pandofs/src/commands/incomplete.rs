@@ -6,7 +6,7 @@ use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, bail, ensure};
 use clap::{Args, Subcommand};
 use indicatif::HumanBytes;
 use pandofs_dev::UsageError;
@@ -15,6 +15,7 @@ use serde_json::json;
 
 use crate::mounted_path::{MountedPath, to_path};
 use crate::output::{escape_path, format_table, print_json, print_line};
+use crate::resolved_path::{ResolvedPath, format_descriptor_path};
 
 /// Find files whose data has not arrived from another site, and get their earlier content
 #[derive(Subcommand)]
@@ -87,7 +88,7 @@ impl ListCommand {
 
 impl RecoverCommand {
     fn run(self) -> Result<()> {
-        let mounted = MountedPath::open(&self.path.canonicalize().unwrap_or_else(|_| self.path.clone()))?;
+        let mounted = MountedPath::open_for_change(&self.path, true)?;
         let Some(name) = mounted.path.file_name().filter(|_| mounted.path.is_file()) else {
             bail!(UsageError(format!("PATH {:?} is not a regular file", self.path)));
         };
@@ -103,10 +104,13 @@ impl RecoverCommand {
             return copy_version(&mounted, size, &mut io::stdout().lock());
         }
         // The earlier content may have been more private than the current one.
-        let output = OpenOptions::new().write(true).create_new(true).mode(0o600).open(&output_path);
+        let resolved = ResolvedPath::resolve_for_change(&output_path, false)?;
+        let stable_path = format_descriptor_path(&resolved.directory).join(&resolved.remainder);
+        ensure!(resolved.remainder.iter().count() <= 1, "the directory of {output_path:?} does not exist");
+        let output = OpenOptions::new().write(true).create_new(true).mode(0o600).open(&stable_path);
         let mut output: File = output.with_context(|| format!("cannot create {output_path:?}"))?;
         if let Err(error) = copy_version(&mounted, size, &mut output).and_then(|()| Ok(output.sync_all()?)) {
-            let _ = fs::remove_file(&output_path);
+            let _ = fs::remove_file(&stable_path);
             return Err(error);
         }
         print_line(format!("Wrote {} with mtime @{mtime_seconds} to {}.", HumanBytes(size), format_path(&output_path)))

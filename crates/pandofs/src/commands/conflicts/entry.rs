@@ -3,14 +3,14 @@
 use std::ffi::{OsStr, OsString};
 use std::fs::{File, Metadata};
 use std::io;
-use std::os::fd::{AsRawFd, OwnedFd};
+use std::os::fd::OwnedFd;
 use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
 use std::rc::Rc;
 
 use rustix::fs::{OFlags, RenameFlags, renameat_with};
 
-use crate::resolved_path::open_entry;
+use crate::resolved_path::{format_descriptor_path, open_entry};
 
 #[derive(Clone)]
 pub struct Directory {
@@ -23,11 +23,6 @@ pub struct Directory {
 pub struct Entry {
     pub parent: Directory,
     pub name: OsString,
-}
-
-/// A path that leads to the file of `descriptor`, for the calls that take no descriptor.
-pub fn format_descriptor_path(descriptor: &impl AsRawFd) -> PathBuf {
-    format!("/proc/self/fd/{}", descriptor.as_raw_fd()).into()
 }
 
 impl Directory {

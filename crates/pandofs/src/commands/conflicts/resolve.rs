@@ -3,7 +3,6 @@
 //! Resolution is ordinary renames, unlinks and `chmod`s through the mount, so nodes check the user's permissions and other sites
 //! merge it like any change. Every intermediate state holds all content, and an interrupted run can be repeated.
 
-use std::fs::File;
 use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::MetadataExt;
 use std::path::PathBuf;
@@ -17,11 +16,10 @@ use pandofs_crdt::remove_conflict_suffix;
 use pandofs_dev::UsageError;
 use rustix::fs::{AtFlags, Gid, Uid, chownat};
 
-use super::entry::{Directory, Entry, format_descriptor_path};
+use super::entry::{Directory, Entry};
 use super::merge::{Merger, report_action};
 use crate::mounted_path::{LocalConflict, MountedPath, to_path};
-use crate::resolved_path::ResolvedPath;
-use crate::tree_path::TreePath;
+use crate::resolved_path::{ResolvedPath, format_descriptor_path};
 
 /// Stands for the site in a new suffix if the conflict is no longer listed.
 const UNKNOWN_SITE_NAME: &str = "merged";
@@ -76,11 +74,8 @@ impl ResolveCommand {
             self.new_path.is_none() || self.keep == Some(Choice::Both),
             UsageError("--as needs --keep both".into())
         );
-        TreePath::check_existence(&self.path, "PATH")?;
-        let resolved = ResolvedPath::resolve_for_change(&self.path, false)?;
-        let (path, top) = (resolved.get_path(), Directory::new(resolved.directory, resolved.directory_path));
-        let control = File::open(top.get_stable_path()).with_context(|| format!("cannot open {:?}", top.path))?;
-        let mounted = MountedPath::from_directory(path, top.path.clone(), control);
+        let mounted = MountedPath::open_for_change(&self.path, false)?;
+        let top = Directory::new(mounted.get_directory_file().try_clone()?.into(), mounted.directory.clone());
         let conflicts = mounted.list_conflicts()?;
         let is_own_race =
             |each: &LocalConflict| each.conflict.kind == ConflictKind::AccessRace && each.local_path == mounted.path;

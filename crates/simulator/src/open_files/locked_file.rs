@@ -21,8 +21,6 @@ const MAX_OFFSET: usize = 10_000;
 struct Reference {
     saved: Vec<u8>,
     unsaved_states: Vec<Vec<u8>>,
-    /// An unlock leaves stores in the kernel if the next lock is on the same mount, so a fault can lose them.
-    has_unsynced_store: bool,
     /// The number of the latest critical section.
     section_number: u64,
     /// The evictions before that section has asked for its lock, and before it has started.
@@ -159,7 +157,6 @@ impl Section<'_> {
                     let had_late_edit = self.has_late_edit;
                     self.record_edit(|content| content[offset] = value);
                     self.has_late_store |= std::mem::replace(&mut self.has_late_edit, had_late_edit);
-                    self.reference.borrow_mut().has_unsynced_store = !process.run.is_undisturbed();
                     if !file.store_byte(offset as u64, |_| value).await? {
                         assert!(!self.is_latest(), "the kernel of process {} has a size below {offset}", process.id);
                         return Err(Error::RetiredNode);
@@ -198,9 +195,8 @@ impl Section<'_> {
             "process {} has saved an edit after it lost its lock",
             self.process.id
         );
-        if self.is_latest() && (is_sync || !self.reference.borrow().has_unsynced_store) {
+        if self.is_latest() {
             let mut reference = self.reference.borrow_mut();
-            reference.has_unsynced_store = false;
             (reference.saved, reference.unsaved_states) = (self.content.clone(), Vec::new());
         }
     }

@@ -3,7 +3,7 @@
 //! | Concern | Modules |
 //! |---|---|
 //! | Mounts, their processes and their faults | `mounts`, `process` |
-//! | What the processes do and check | `locked_file`, `shared_log`, `counters`, `slots` |
+//! | What the processes do and check | `locked_file`, `shared_log`, `counters`, `slots`, `short_handles` |
 //! | What is checked at every commit | `commits` |
 
 mod commits;
@@ -12,6 +12,7 @@ mod locked_file;
 mod mounts;
 mod process;
 mod shared_log;
+mod short_handles;
 mod slots;
 
 use std::cell::{Cell, RefCell};
@@ -30,6 +31,7 @@ use self::locked_file::LockedFile;
 use self::mounts::{Mount, run_mount};
 use self::process::Process;
 use self::shared_log::SharedLog;
+use self::short_handles::ShortHandles;
 use self::slots::Slots;
 use crate::Outcome;
 use crate::faults::FaultInjector;
@@ -64,6 +66,7 @@ enum Workload {
     SharedLog,
     Counters,
     Slots,
+    ShortHandles,
 }
 
 #[derive(Debug)]
@@ -95,6 +98,7 @@ struct Run {
     shared_log: SharedLog,
     counters: Counters,
     slots: Slots,
+    short_handles: ShortHandles,
 }
 
 impl Run {
@@ -123,7 +127,8 @@ fn scale_timeout(random: &Simulation, timeout: Duration) -> Duration {
 }
 
 fn generate_scenario(random: &Simulation) -> (Scenario, Settings) {
-    let workloads = [Workload::LockedFile, Workload::SharedLog, Workload::Counters, Workload::Slots];
+    let workloads =
+        [Workload::LockedFile, Workload::SharedLog, Workload::Counters, Workload::Slots, Workload::ShortHandles];
     let is_disturbed = random.generate_bool(85);
     let settings = Settings {
         has_node_faults: is_disturbed && random.generate_bool(50),
@@ -177,6 +182,7 @@ pub fn run_seed(seed: u64) -> Outcome {
             shared_log: SharedLog::default(),
             counters: Counters::default(),
             slots: Slots::default(),
+            short_handles: ShortHandles::default(),
         });
         create_files(&run).await;
         let faults = async {
@@ -206,12 +212,15 @@ async fn create_files(run: &Rc<Run>) {
         (counters::PATH, counters::FILE_BYTES),
         (slots::PATHS[0], 0),
         (slots::PATHS[1], 0),
+        (short_handles::PATH, short_handles::FILE_BYTES),
+        (short_handles::SOURCE_PATH, 0),
     ];
     for (path, size) in files {
         let (directory, _) = path.split_once('/').expect("each file has its own directory, which selects its shard");
         client.create_directories(directory.as_bytes(), 0o755).await.expect(message);
         client.write_file(path.as_bytes(), &vec![0; size]).await.expect(message);
     }
+    client.write_file(short_handles::SOURCE_PATH.as_bytes(), &Vec::from_iter(0..=u8::MAX)).await.expect(message);
 }
 
 /// A new mount must be able to change each file, and must find what was saved in it.
@@ -227,6 +236,8 @@ async fn check_final_files(run: &Rc<Run>) {
             run.shared_log.check_file(&process).await?;
             run.counters.increment_counters(&process).await?;
             run.counters.check_file(&process).await?;
+            run.short_handles.save_numbers(&process).await?;
+            run.short_handles.check_file(&process).await?;
             run.slots.write_slots(&process).await?;
             run.slots.check_files(&process).await
         };

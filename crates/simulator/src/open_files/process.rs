@@ -45,6 +45,8 @@ impl Process {
                 (Workload::Counters, false) => run.counters.check_file(self).await,
                 (Workload::Slots, true) => run.slots.write_slots(self).await,
                 (Workload::Slots, false) => run.slots.check_files(self).await,
+                (Workload::ShortHandles, true) => run.short_handles.save_numbers(self).await,
+                (Workload::ShortHandles, false) => run.short_handles.check_file(self).await,
             };
             self.log_event(format_args!("ends its step with {result:?}"));
             result.unwrap_or_else(|error| self.check_error(error));

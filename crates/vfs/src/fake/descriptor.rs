@@ -206,6 +206,33 @@ impl Descriptor {
         Ok(data.len() as u64)
     }
 
+    /// `copy_file_range` into this file. It drops the pages that it overlaps, without a further write-back.
+    pub async fn copy_range(&self, source: &Self, source_offset: u64, offset: u64, length: u64) -> Result<u64, Error> {
+        let (mount, inode) = (&self.mount, &self.inode);
+        let source_lock = source.inode.lock.lock().await;
+        source.inode.start_write_backs(mount).await;
+        source.inode.wait_for_write_backs(&ALL_PAGES).await;
+        drop(source_lock);
+        let _lock = inode.lock.lock().await;
+        inode.start_write_backs(mount).await;
+        inode.wait_for_write_backs(&ALL_PAGES).await;
+        inode.is_size_unstable.set(offset + length > inode.size.get());
+        let result = mount
+            .send_edit(self.thread, async |caller| {
+                mount.vfs.copy_range(caller, source.id, source_offset, self.id, offset, length).await
+            })
+            .await;
+        if let Ok(count @ 1..) = result {
+            inode
+                .zero_pages(mount, offset / PAGE_BYTES * PAGE_BYTES..(offset + count).next_multiple_of(PAGE_BYTES))
+                .await;
+            inode.size.update(|size| size.max(offset + count));
+            inode.expire_attributes();
+        }
+        inode.is_size_unstable.set(false);
+        result
+    }
+
     /// `posix_fallocate`. Like Linux 7.3, it zeroes the pages from the kernel's former size.
     pub async fn allocate_range(&self, range: Range<u64>) -> Result<(), Error> {
         let (mount, inode, mode) = (&self.mount, &self.inode, Allocation { zeroes_range: false, keeps_size: false });

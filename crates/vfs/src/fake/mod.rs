@@ -94,16 +94,26 @@ impl FakeMount {
         Ok(Descriptor::new(self, inode, id, thread, flags))
     }
 
+    /// `stat`, by a lookup.
+    pub async fn look_up_path(self: &Rc<Self>, thread: u32, path: &[u8]) -> Result<Attributes, Error> {
+        self.look_up_inode(thread, path).await.map(|(_, attributes)| attributes)
+    }
+
+    async fn look_up_inode(self: &Rc<Self>, thread: u32, path: &[u8]) -> Result<(Rc<KernelInode>, Attributes), Error> {
+        let (parent, name) = self.client.resolve_parent(path).await?;
+        let found = self.vfs.follow_lookup(thread, self.client.lookup(parent, name).await?).await?;
+        let inode = self.get_inode(self.vfs.look_up_node(found.inode));
+        self.deliver_attributes(&inode, inode.attribute_version.get(), found).await;
+        Ok((inode, found))
+    }
+
     async fn attempt_open(
         self: &Rc<Self>,
         thread: u32,
         path: &[u8],
         mut flags: OpenFlags,
     ) -> Result<Descriptor, Error> {
-        let (parent, name) = self.client.resolve_parent(path).await?;
-        let found = self.vfs.follow_lookup(thread, self.client.lookup(parent, name).await?).await?;
-        let inode = self.get_inode(self.vfs.look_up_node(found.inode));
-        self.deliver_attributes(&inode, inode.attribute_version.get(), found).await;
+        let (inode, found) = self.look_up_inode(thread, path).await?;
         let truncates = std::mem::take(&mut flags.options.truncate);
         let open = async {
             let file = self.client.open_file(found.inode, flags.get_open_options()).await?;

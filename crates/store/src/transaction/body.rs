@@ -99,6 +99,8 @@ pub struct Transaction<'a> {
     pub(crate) is_discarded: bool,
     /// Set after the transaction has queued, so that it cannot starve.
     pub(crate) may_exceed_windows: bool,
+    /// The lock for which this attempt has queued, until the present run of the body asks for it.
+    pub(crate) unreached_lock: Option<(ShardId, LockId)>,
     /// The client that requested the transaction.
     pub author: Option<Box<Author>>,
 }
@@ -210,6 +212,7 @@ impl Transaction<'_> {
     }
 
     fn try_local_lock(&mut self, shard: ShardId, lock: LockId, mode: LockMode) -> Option<&Table> {
+        self.unreached_lock.take_if(|unreached| *unreached == (shard, lock));
         let id = self.id;
         let branch = self.get_branch(shard);
         let leader = branch.leader.as_deref()?;

@@ -2,6 +2,8 @@
 //!
 //! A transaction that holds locks waits only briefly for another one, and never for a job, which rules out lasting
 //! deadlocks. Otherwise it releases everything, queues for the contended lock, and starts again with that lock held.
+//! That inverts its order of locks. So it waits less for those that the body takes earlier, and loses the resulting deadlocks.
+//! Otherwise the queues of two locks would keep refilling each other.
 //!
 //! It also queues without locks while too many others are joining a remote shard. The queue would otherwise form at that
 //! shard, where locks expire and commits are recovered after fixed times, and an overload would end all progress.
@@ -35,6 +37,8 @@ const QUEUED_WAIT: LockWait = LockWait { timeout: Duration::from_millis(700), ma
 const BRIEF_WAIT_MICROS: u64 = 10_000;
 /// That wait doubles with each restart up to this, so that a transaction that needs many busy locks gets them all.
 const MAX_BRIEF_WAIT_MICROS: u64 = 160_000;
+/// Shortens the wait for a lock that precedes the one for which the attempt has queued.
+const INVERTED_WAIT_DIVISOR: u64 = 4;
 /// Only for a counter.
 const SLOW_CALL_TIME: Duration = Duration::from_millis(25);
 const RETRY_DELAY: Duration = Duration::from_millis(50);
@@ -135,6 +139,7 @@ impl TransactionManager {
             needs_counters: false,
             is_discarded: false,
             may_exceed_windows: false,
+            unreached_lock: None,
             author: None,
         }
     }
@@ -148,6 +153,10 @@ impl Transaction<'_> {
         wait_micros: u64,
         body: &mut impl FnMut(&mut Transaction) -> Result<T, Interrupt>,
     ) -> Result<T, Failure> {
+        let queued_lock = match &contention {
+            Some(Contention::Lock(shard, access)) => Some((*shard, access.lock)),
+            _ => None,
+        };
         if let Some(contention) = contention {
             Box::pin(self.wait_for_turn(contention)).await?;
         }
@@ -158,6 +167,7 @@ impl Transaction<'_> {
                 return Err(Failure::NoLeader);
             }
             self.start_run();
+            self.unreached_lock = queued_lock;
             let session = self.load_session(request);
             if let Ok(Some(session)) = session.as_ref()
                 && session.sequence >= request.sequence
@@ -188,6 +198,7 @@ impl Transaction<'_> {
             }
             self.take_join_permits()?;
             let micros = wait_micros + self.coordinator.runtime.generate_random() % wait_micros;
+            let micros = if self.unreached_lock.is_some() { micros / INVERTED_WAIT_DIVISOR } else { micros };
             self.fetch_missing(LockWait { timeout: Duration::from_micros(micros), may_wait_for_job: false }).await?;
         }
     }

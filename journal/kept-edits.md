@@ -19,7 +19,8 @@ Only the chosen one was built, so the verdicts are arguments.
 
 A job is a session, because that is what a shell, its pipelines and a service share, and `getsid` needs no permission.
 
-The error of a `close` does not count as reported, because the mount cannot tell whether the caller looks at it. That of a `write` or an `fsync` does.
+The error of a `close` does not count as reported, because the mount cannot tell whether the caller looks at it. That of a `write` or an `fsync` does,
+unless its caller has been killed.
 
 ## What remains
 

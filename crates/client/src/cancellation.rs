@@ -24,6 +24,12 @@ enum State {
     Abandoned,
 }
 
+impl State {
+    fn is_killed(self) -> bool {
+        !matches!(self, Self::Pending | Self::EffectStarted)
+    }
+}
+
 #[derive(Clone, Default)]
 pub struct Cancellation(Rc<watch::Sender<State>>);
 
@@ -75,11 +81,15 @@ impl Client {
 
     /// Runs `wait`, which has no effect, unless the caller is killed. It is for a call that can end between its effects.
     pub async fn wait_unless_interrupted<T>(&self, wait: impl Future<Output = T>) -> Result<T, Error> {
-        let is_interrupted = |state| !matches!(state, State::Pending | State::EffectStarted);
-        if self.shared.cancellation.borrow().as_ref().is_some_and(|each| is_interrupted(*each.0.borrow())) {
+        if self.is_caller_killed() {
             return Err(Error::Cancelled);
         }
-        self.run_until_state(is_interrupted, wait).await.ok_or(Error::Cancelled)
+        self.run_until_state(State::is_killed, wait).await.ok_or(Error::Cancelled)
+    }
+
+    /// Whether no program will see the result of the call that is being polled.
+    pub(crate) fn is_caller_killed(&self) -> bool {
+        self.shared.cancellation.borrow().as_ref().is_some_and(|each| each.0.borrow().is_killed())
     }
 
     pub(crate) async fn run_until_abandoned<T>(&self, call: impl Future<Output = T>) -> Option<T> {

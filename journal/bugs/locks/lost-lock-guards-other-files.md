@@ -7,4 +7,4 @@ Found by a model tester.
 - **Fix.** A job's change is [sent only under confirmed locks](../../lost-locks.md). After a loss, all its changes fail until the handle is closed.
 - **Cost.** A job with a lock can change nothing while that lock's shard has had no quorum for 8 s.
 - **Test.** `crates/client/tests/cluster/lost_locks.rs`, and in `tests/cases`: `cut_off_lock_holder_overwrites_guarded_file.py`,
-  `evicted_lock_holder_overwrites_guarded_file.py`, `delayed_change_outlives_lock.py`.
+  `evicted_lock_holder_overwrites_guarded_file.py`, `evicted_writer_removes_sqlite_journal.py`, `delayed_change_outlives_lock.py`.

@@ -28,7 +28,7 @@ impl File {
     }
 
     pub(super) fn record_reported_error(&self, caller: &Caller, error: Error) {
-        if error != Error::Cancelled {
+        if error != Error::Cancelled && !self.client.is_caller_killed() {
             self.buffer.record_reported_error(&caller.client, self.id);
         }
     }

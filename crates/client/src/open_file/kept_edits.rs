@@ -85,6 +85,9 @@ impl Client {
 
     pub(super) fn report_dropped_edits(&self) -> Result<(), Error> {
         let mut drops = self.shared.open_files.unreported_drops.borrow_mut();
+        if !drops.is_empty() && self.is_caller_killed() {
+            return Err(Error::Cancelled);
+        }
         let job = (!drops.is_empty()).then(|| self.find_job());
         drops.extract_if(.., |&(other, _), _| Some(other) == job).last().map_or(Ok(()), |(_, error)| Err(error))
     }

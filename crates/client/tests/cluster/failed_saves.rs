@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use pandofs_client::{Error, Inode, LockOwner, OpenOptions, ThreadId};
+use pandofs_client::{Cancellation, Error, Inode, LockOwner, OpenOptions, ThreadId};
 use pandofs_server::NodeOptions;
 use pandofs_transport::NodeId;
 
@@ -124,5 +124,23 @@ fn the_edits_of_a_dropped_handle_outlast_an_outage_and_precede_a_rename() {
         .await;
         rename_path(&client, "temporary", "f").await;
         assert_eq!(fixture.create_client(AUSTIN).read_file(b"f").await.unwrap(), "new");
+    });
+}
+
+#[test]
+fn the_error_for_a_killed_caller_discards_no_edit() {
+    run_test(6, async |fixture| {
+        let (client, cancellation) = (fixture.create_client(AUSTIN), Cancellation::default());
+        let file = client.create_and_open(Inode::ROOT, b"log", 0o644, OpenOptions::WRITE).await.unwrap();
+        file.append(b"line").await.unwrap();
+        run_during_outage(&fixture, async {
+            cancellation.cancel_calls();
+            assert!(client.run_cancellable(&cancellation, file.sync()).await.is_err());
+            drop(file);
+            fixture.sleep(Duration::from_secs(60)).await;
+        })
+        .await;
+        client.create_directory(Inode::ROOT, b"marker", 0o755).await.unwrap();
+        assert_eq!(fixture.create_client(AUSTIN).read_file(b"log").await.unwrap(), "line");
     });
 }

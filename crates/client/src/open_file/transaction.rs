@@ -29,6 +29,17 @@ struct Member {
     manifest: Option<Manifest>,
 }
 
+/// How a member of a refused call is sent again.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Retry {
+    /// It is now a revival.
+    Alone,
+    /// Only other members were refused.
+    InGroup,
+    /// In another transaction.
+    Later,
+}
+
 /// Keeps further transactions from starting, until it is emptied.
 type Slot = RefCell<Option<Rc<()>>>;
 
@@ -104,7 +115,8 @@ impl Client {
         self.shared.open_files.commits_changed.notify_waiters();
     }
 
-    async fn commit_members(&self, mut members: Vec<Member>, slot: &Slot) {
+    /// Returns whether all `members` are committed.
+    async fn commit_members(&self, mut members: Vec<Member>, slot: &Slot) -> bool {
         let result = {
             let mut call = pin!(self.resolve_commit(&members));
             match self.get_runtime().run_with_timeout(self.get_timeouts().stall, &mut call).await {
@@ -117,22 +129,50 @@ impl Client {
         };
         match result {
             Ok(CommitResult::Committed(files)) => {
-                members.into_iter().zip(files).for_each(|(member, file)| member.apply_commit(file))
+                members.into_iter().zip(files).for_each(|(member, file)| member.apply_commit(file));
+                true
             }
             Ok(CommitResult::Refused(refusals)) => {
-                let mut revivals = Vec::new();
+                let mut steps = Vec::new();
                 for (index, mut member) in members.drain(..).enumerate() {
                     let refusal = refusals.iter().find(|(refused_index, _)| *refused_index == index);
-                    if member.handle_refusal(refusal.map(|(_, refusal)| refusal)).await {
-                        revivals.push(member);
-                    }
+                    let is_revival = member.handle_refusal(refusal.map(|(_, refusal)| refusal)).await;
+                    steps.push((
+                        member,
+                        if is_revival {
+                            Retry::Alone
+                        } else if refusal.is_none() {
+                            Retry::InGroup
+                        } else {
+                            Retry::Later
+                        },
+                    ));
                 }
-                for member in revivals {
-                    Box::pin(member.buffer.get_writer().commit_members(vec![member], slot)).await;
-                }
+                steps.iter().any(|(_, retry)| *retry == Retry::Alone)
+                    && Box::pin(self.commit_in_order(steps, slot)).await
             }
-            Err(error) => members.iter().for_each(|member| member.handle_error(error)),
+            Err(error) => {
+                members.iter().for_each(|member| member.handle_error(error));
+                false
+            }
         }
+    }
+
+    /// A revival cannot join a transaction. So the members are committed in the order of their last edits, up to the first failure.
+    async fn commit_in_order(&self, mut steps: Vec<(Member, Retry)>, slot: &Slot) -> bool {
+        steps.sort_by_key(|(member, _)| member.buffer.lock_state().get_sent_batch().map(|batch| batch.last_number));
+        let mut steps = steps.into_iter().peekable();
+        while let Some((member, retry)) = steps.next() {
+            let (writer, mut members) = (member.buffer.get_writer(), vec![member]);
+            while let Some((member, _)) = steps.next_if(|&(_, next)| [retry, next] == [Retry::InGroup; 2]) {
+                members.push(member);
+            }
+            let sender = if retry == Retry::Alone { &writer } else { self };
+            if retry == Retry::Later || !sender.commit_members(members, slot).await {
+                return false;
+            }
+        }
+        true
     }
 
     /// Repeats the call, with its request id, until its outcome is known or no longer recorded.

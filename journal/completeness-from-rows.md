@@ -55,3 +55,17 @@ window of 3 s, and they pass with the third.
 
 The cost is lag. In the first case it was under 60 s, and now rises by a second each second for the 105 s that were measured. In `periodic_syncs_beside_temporary_files` it was under 90 s, and
 passed that after 110 s. In both it is gone soon after the job ends. Those two cases now check that, and four simulated tests keep their loads and limits with a window of 3 s.
+
+## The check
+
+The simulator's race runs scan the rows of each complete point and snapshot, and ask the chunk servers. Their first failure was a fault of the check: the
+`Version` rows of a deleted file have history, and no snapshot shows them. The scan of a retirement snapshot had the same fault.
+
+| Bug that was put back | First failing seed |
+|---|---|
+| A point has only what the lifetimes of the log say | 14 |
+| A point lacks a version that has moved to its copy | 3 |
+| An imported version that the rows no longer have is skipped | 8 |
+| A discard names no version | None of 40, although ledgers can hold one version. Only the cases and a unit test find it. |
+
+The processor time under a sustained load was not measured.

@@ -10,7 +10,7 @@ use std::time::Duration;
 use pandofs_runtime::{HashMap, probe};
 
 use crate::successors::Succession;
-use crate::{Creations, DiscardContext, FetchDirective, FetchReport, PointReport, RecoveryPoint};
+use crate::{Creations, DiscardContext, FetchDirective, FetchReport, OpenSuccessor, PointReport, RecoveryPoint};
 
 /// Beyond this, the oldest fetched versions are forgotten, and their discards count as those of missing versions.
 const MAX_FETCHED_COUNT: usize = 80_000;
@@ -177,6 +177,7 @@ impl VersionLedger {
             position,
             byte_count: discarded_bytes,
             has_successor: false,
+            open_until: 0,
         });
         self.discards.insert(key, Discard { position, role, source, is_unobtainable: false, succession });
         if matches!(ending, Ending::Edit | Ending::Truncation) {
@@ -304,6 +305,12 @@ impl VersionLedger {
     pub fn record_creations(&mut self, creations: &Creations) {
         let successions = self.discards.values_mut().filter_map(|discard| discard.succession.as_mut());
         successions.for_each(|succession| succession.find_successor(creations));
+    }
+
+    /// `successors` replace the earlier ones, and are sorted by uid and then by their discards.
+    pub fn record_open_successors(&mut self, successors: &[OpenSuccessor]) {
+        let successions = self.discards.values_mut().filter_map(|discard| discard.succession.as_mut());
+        successions.for_each(|succession| succession.follow_open_successors(successors));
     }
 
     /// Forgets what no present or later point can need.

@@ -11,7 +11,7 @@
 //! | Rule | |
 //! |---|---|
 //! | R1. Target | The site fetches what its rows and its pending points need. If no *target* is pending, the present state becomes one. A target is replaced only if the newest state has lacked under half as many bytes for W. |
-//! | R2. Predecessors | A discarded version whose rewrite has started is a *predecessor*. A point needs it unless it is at or after the version with which that rewrite was discarded in turn. For W, so is one whose user then creates any file. A point is *pending* while it is incomplete or lacks a predecessor. |
+//! | R2. Predecessors | A discarded version whose rewrite has started is a *predecessor*. A point needs it unless it is at or after the version with which that rewrite was discarded in turn. So is one whose user then creates any file, for W or until that file is closed. A point is *pending* while it is incomplete or lacks a predecessor. |
 //! | R3. Settling | A point *settles* when it is not pending, and a complete point is W later than each discard of a missing version before it. The reported lag starts at the settled point. |
 //! | R4. `sync` | A call makes the origin write a *marker*, at which a merge stops and takes a point. The call succeeds when that point is not pending, and no missing version can still become its predecessor. |
 //! | R5. Retention | The *window* starts at the oldest point. A settled point stays until a point that is W later than the settling of its successor has settled. |
@@ -44,5 +44,5 @@ pub use ledger::{
 pub use messages::{FetchDirective, FetchReport, OriginStatus, PointReport, RecoveryPoint, RecoveryWindow};
 pub use origin::OriginTracker;
 pub use points::{CommittedJob, RecoveryPoints, RetirementPhase};
-pub use successors::{Creations, DiscardContext};
+pub use successors::{Creations, DiscardContext, OpenSuccessor};
 pub use tracker::{PointTracker, PollResult};

@@ -58,6 +58,17 @@ impl Creations {
     }
 }
 
+/// Files of one user that the origin has had open for writing. The rewrite window of their predecessors starts when they are closed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct OpenSuccessor {
+    pub uid: u32,
+    /// They can be the successors of the discards between these two positions.
+    pub first_discard: u64,
+    pub last_discard: u64,
+    /// The position from which they are closed, or [`u64::MAX`].
+    pub closed_at: u64,
+}
+
 /// The state of a discarded version whose successor can have another path.
 pub(crate) struct Succession {
     pub uid: u32,
@@ -65,6 +76,8 @@ pub(crate) struct Succession {
     pub position: u64,
     pub byte_count: u64,
     pub has_successor: bool,
+    /// The position before which a possible successor is open for writing.
+    pub open_until: u64,
 }
 
 impl Succession {
@@ -73,8 +86,16 @@ impl Succession {
         self.has_successor = self.has_successor || creations.has_position_after(self.uid, self.position);
     }
 
+    /// `successors` are sorted by uid, and then by their discards.
+    pub fn follow_open_successors(&mut self, successors: &[OpenSuccessor]) {
+        let start = successors.partition_point(|each| (each.uid, each.last_discard) < (self.uid, self.position));
+        let matches =
+            successors[start..].iter().take_while(|each| each.uid == self.uid && each.first_discard <= self.position);
+        self.open_until = matches.map(|each| each.closed_at).max().unwrap_or(0);
+    }
+
     /// Whether a point at `position`, which is W later than the operations up to `aged`, can precede the whole successor.
     pub fn is_open_at(&self, position: u64, aged: u64) -> bool {
-        aged < self.position && self.position <= position
+        self.position <= position && (aged < self.position || position < self.open_until)
     }
 }

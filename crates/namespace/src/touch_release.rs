@@ -14,6 +14,7 @@ use bytes::Bytes;
 use futures_util::future::{join, join_all};
 use pandofs_chunks::Manifest;
 use pandofs_crdt::{Inode, Location};
+use pandofs_data_sync::OpenSuccessor;
 use pandofs_protocol::{Touch, TouchKind, VersionId};
 use pandofs_runtime::codec::encode;
 use pandofs_runtime::{HashMap, probe};
@@ -120,6 +121,7 @@ impl OriginRelease<'_> {
             (&self.store.attachments, ranges::get_touched_range(Some((self.origin, u64::MAX))));
         let Some((_, first_row)) = self.table.scan(&all_rows, ScanLimit::with_row_count(1)).pop() else {
             self.writers.clear();
+            attachments.set_open_successors(self.shard, self.origin, Vec::new());
             return Ok(());
         };
         if attachments.is_retiring(self.shard, self.origin) {
@@ -128,10 +130,8 @@ impl OriginRelease<'_> {
         let first_time = decode_stored::<Vec<Touch>>(&first_row).iter().map(|touch| touch.time).min().unwrap_or(0);
         let opened_from = first_time.saturating_sub(2 * self.get_window().as_nanos() as u64);
         let through = attachments.get_releasable(self.shard).get(self.origin);
-        self.update_writers(list_open_writers(&self.store.router, self.origin, opened_from).await?, through);
-        if self.known_from.is_some_and(|position| through < position) {
-            return Ok(());
-        }
+        let writers = list_open_writers(&self.store.router, self.origin, opened_from).await;
+        let knows_writers = writers.is_ok_and(|writers| self.update_writers(writers, through));
         let expired = ranges::get_touched_range(Some((self.origin, through)));
         let unexpired = KeyRange { start: expired.end.clone().unwrap_or_default(), end: all_rows.end };
         let continued = self.list_continued_versions(&expired, unexpired).await;
@@ -140,7 +140,8 @@ impl OriginRelease<'_> {
             let mut writes = WriteBatch::default();
             for (key, touches) in rows {
                 let is_kept = |&(touch, is_discard): &(&Touch, bool)| {
-                    is_discard && continued.contains(&touch.version.timestamp) || self.has_writer(touch, is_discard)
+                    is_discard && (!knows_writers || continued.contains(&touch.version.timestamp))
+                        || self.has_writer(touch, is_discard)
                 };
                 let kept = Vec::from_iter(list_endings(&touches).filter(is_kept).map(|(touch, _)| touch));
                 probe!("namespace.touch_kept_for_rewrite" if !kept.is_empty());
@@ -161,10 +162,9 @@ impl OriginRelease<'_> {
         Ok(())
     }
 
-    /// The touches up to the position `through` have left the recovery window.
-    fn update_writers(&mut self, OpenWriters { writers, last_operation }: OpenWriters, through: u64) {
+    /// The touches up to the position `through` have left the recovery window. Returns whether all their writers are known.
+    fn update_writers(&mut self, OpenWriters { writers, last_operation }: OpenWriters, through: u64) -> bool {
         let (now, window) = (self.store.router.runtime.get_monotonic_time(), self.get_window());
-        self.known_from.get_or_insert(last_operation);
         // Timestamps do not measure the window across an outage or a clock step, but the origin's aged position does.
         let aged = Some(self.store.attachments.get_aged_position(self.shard, self.origin)).filter(|&aged| aged > 0);
         for &writer in &writers {
@@ -175,6 +175,14 @@ impl OriginRelease<'_> {
             state.closed_at = state.closed_at.or(Some((last_operation, now))).filter(|_| !writers.contains(writer));
             state.closed_at.is_none_or(|(position, time)| through < position || now < time + window)
         });
+        let successors = self.writers.iter().map(|(&OpenWriter { uid, opened_at }, state)| OpenSuccessor {
+            uid,
+            first_discard: state.first_discard,
+            last_discard: opened_at + (window / INTERVALS_PER_WINDOW).as_nanos() as u64,
+            closed_at: state.closed_at.map_or(u64::MAX, |(position, _)| position),
+        });
+        self.store.attachments.set_open_successors(self.shard, self.origin, successors.collect());
+        *self.known_from.get_or_insert(last_operation) <= through
     }
 
     /// Whether a known writer has opened its file while the version of `touch` was current, or soon after its discard.

@@ -1154,3 +1154,23 @@ fn the_version_of_an_unfinished_rewrite_is_freed_after_the_close_or_a_release() 
         });
     }
 }
+
+#[test]
+fn a_deleted_version_that_has_not_arrived_is_fetched_while_the_handle_of_its_successor_is_open() {
+    run_test(40, async |fixture| {
+        let (simulation, austin) = (&fixture.cluster.simulation, fixture.create_client(AUSTIN));
+        simulation.set_wan_bandwidth(Some(LINK_MBIT));
+        let content = fixture.generate_bytes(4 * FILE_BYTES);
+        austin.write_file(b"input", &content).await.unwrap();
+        austin.remove_file(Inode::ROOT, b"input").await.unwrap();
+        austin.write_file(b"successor", b"").await.unwrap();
+        let file = open_path(&austin, "successor", OpenOptions::WRITE).await;
+        while simulation.get_time() < TIMEOUT {
+            file.append(b"fragment").await.unwrap();
+            file.sync().await.unwrap();
+            simulation.sleep(SAVE_INTERVAL).await;
+        }
+        fixture.destroy_austin().await;
+        assert!(fixture.has_any_content(&[&content]).await);
+    });
+}

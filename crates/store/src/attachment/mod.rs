@@ -18,7 +18,7 @@ use std::rc::{Rc, Weak};
 use std::time::Duration;
 
 use bytes::Bytes;
-use pandofs_data_sync::{DiscardContext, Ending, VersionEnd, VersionKey, VersionLedger};
+use pandofs_data_sync::{DiscardContext, Ending, OpenSuccessor, VersionEnd, VersionKey, VersionLedger};
 use pandofs_runtime::LocalBoxFuture;
 use pandofs_storage::Table;
 use pandofs_transport::{ShardId, SiteId};
@@ -298,6 +298,13 @@ impl Attachments {
     pub fn get_aged_position(&self, shard: ShardId, origin: SiteId) -> u64 {
         let Ok(leader) = self.get_store().shards.get_leader(shard) else { return 0 };
         leader.streams.get_log(origin).attachments.directive.borrow().awaited_discards.start.saturating_sub(1)
+    }
+
+    /// Has an effect only if this node leads `shard`. See [`VersionLedger::record_open_successors`].
+    pub fn set_open_successors(&self, shard: ShardId, origin: SiteId, successors: Vec<OpenSuccessor>) {
+        if let Ok(leader) = self.get_store().shards.get_leader(shard) {
+            leader.streams.get_log(origin).attachments.open_successors.replace(successors);
+        }
     }
 
     /// The position of this site's last operation on `shard`, of which this node must have a replica.

@@ -5,7 +5,7 @@ use std::collections::VecDeque;
 use std::rc::Rc;
 use std::time::Duration;
 
-use pandofs_data_sync::{FetchDirective, FetchReport, MAX_URGENT_SUCCESSION_BYTES};
+use pandofs_data_sync::{FetchDirective, FetchReport, MAX_URGENT_SUCCESSION_BYTES, OpenSuccessor};
 use pandofs_transport::SiteId;
 use tokio::sync::Notify;
 
@@ -24,6 +24,7 @@ pub(crate) struct AttachmentProgress {
     pub complete: Cell<u64>,
     /// That of the last poll.
     pub(super) directive: RefCell<FetchDirective>,
+    pub(super) open_successors: RefCell<Vec<OpenSuccessor>>,
     /// One for each size class.
     pub(super) queues: [Rc<RefCell<Queue>>; SIZE_CLASSES.len()],
     /// The site has merged the log up to here, as of the last poll.
@@ -62,6 +63,7 @@ impl AttachmentProgress {
         *expires_at = now;
         let [first, others @ ..] = self.queues.each_ref().map(|queue| {
             let mut queue = queue.borrow_mut();
+            queue.ledger.record_open_successors(&self.open_successors.borrow());
             queue.ledger.follow_directive(directive);
             queue.lacks_ended_version = queue.ledger.lacks_ended_version(directive);
             *expires_at += REUSE_TIME_PER_ENTRY * queue.ledger.get_entry_count() as u32;

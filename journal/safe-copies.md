@@ -32,6 +32,8 @@ owner as a member only if a directory above the target admits that user in no ot
 `admin/tests/cluster/interrupted_copies.rs` halts each command after each poll of its future, and reads the whole tree. A halted command has left what a crash would.
 Its first failures were its own: the size of a directory is a digest of its entries, and the record of a tag is a new, public file.
 The diff first listed every replaced file with several links as `modified`, so a restored tree differed from its snapshot. A run by hand showed that; the replay cannot.
+Of 400 further seeds, one failed: simultaneous calls of a restoration each took the last room of a quota, as in `clone_overshoots_quota`. That bug is open, so the
+test asserts the bound only for a fileset without room. Its fix should remove that condition.
 
 ## Cost
 

@@ -21,5 +21,6 @@ The search runs only if mapped pages have come or gone since that thread's last 
 
 ## Open points
 
-The mount gets no request for the direct read of another file system, and cannot find the buffer of io_uring, AIO, a 32-bit program or a thread that it may not trace.
+The mount gets no request for the direct read of another file system. It examines the first page fault of each thread after a drop, and fails the next
+`msync` if one was in such a read. That misses a read without such a fault. It cannot find the buffer of io_uring, AIO, a 32-bit program or a thread that it may not trace.
 No call drops a mapped page only if it is not pinned: `POSIX_FADV_DONTNEED` spares both kinds.

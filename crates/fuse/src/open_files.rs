@@ -98,6 +98,14 @@ impl Context {
         is_direct: bool,
     ) -> Result<Bytes, Failure> {
         let (vfs, thread) = (&self.mount.vfs, self.thread_id);
+        if !is_direct {
+            let has_foreign_pins =
+                async || match SystemCall::read(&self.mount, thread).await.and_then(SystemCall::to_read_call) {
+                    Some(call) => self.mount.self_calls.is_foreign_direct_read(thread, call).await,
+                    None => false,
+                };
+            vfs.examine_fault(thread, handle, async || Box::pin(has_foreign_pins()).await).await;
+        }
         let data = vfs.read_data(thread, handle, offset, length, !is_direct).await?;
         if is_direct && !data.is_empty() {
             let write_to_mapping = async || {

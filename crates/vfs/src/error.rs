@@ -17,7 +17,9 @@ pub enum Error {
     StaleSize,
     #[error("another mount has changed the size during the write, so the kernel can have zeroed its data; repeat it")]
     ZeroedWrite,
-    #[error("a store to a mapping can have been lost beside a truncation or write of its page; repeat the stores")]
+    #[error(
+        "a store to a mapping can have been lost beside a truncation, a write or a direct read of its page; repeat the stores"
+    )]
     UncertainStores,
     #[error("the write can be an append at a size that another mount has changed, and would miss the end; repeat it")]
     AmbiguousWrite,

@@ -57,6 +57,9 @@ impl Handle {
 
     /// Call after a commit. Each error is reported once.
     pub(crate) fn check_stores(&self) -> Result<(), Error> {
+        if self.id.is_mappable() {
+            self.node.check_foreign_pins();
+        }
         if self.has_uncertain_stores.take() { Err(Error::UncertainStores) } else { Ok(()) }
     }
 

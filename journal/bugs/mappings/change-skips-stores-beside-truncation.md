@@ -7,4 +7,4 @@ Found by a model tester.
 - **Fix.** Other commits, releases of locks and the calls of other mounts wait for the truncation, and keep the next one out by the inode lock.
   The commit of a truncation by path still cannot have those stores, so they follow it at once.
 - **Cost.** A change waits for the truncation of a mapped file, unless that needs remote data. Not measured.
-- **Test.** `tests/cases/marker_precedes_stores_beside_truncation.py`.
+- **Test.** `tests/cases/marker_precedes_stores_beside_truncation.py`, `tests/cases/other_mount_misses_store_beside_truncation.py`.

@@ -7,4 +7,4 @@ Found by a model tester.
   while an update waited for a page. Which of them the case meets was not traced.
 - **Fix.** An edit raises the size of a node with readers before its reply. A growth always reaches such a node by a raise, which waits for nothing.
 - **Cost.** Two `statx` calls and a notification for each such change. Not measured.
-- **Test.** `tests/cases/sendfile_misses_saved_append.py`.
+- **Test.** `tests/cases/sendfile_misses_saved_append.py`, `kernel_has_the_size_when_an_append_beyond_unsaved_bytes_returns`.

@@ -143,6 +143,13 @@ impl SelfCalls {
         self.directory.pool.start_job(move || read_buffers::write_to_mapping(&mount_paths, call, &reply)).await
     }
 
+    /// See [`read_buffers::is_foreign_direct_read`].
+    pub async fn is_foreign_direct_read(&self, thread: u32, call: ReadCall) -> bool {
+        let mount_paths = self.directory.mount_paths.clone();
+        let job = move || read_buffers::is_foreign_direct_read(&mount_paths, thread, &call);
+        self.directory.pool.start_job(job).await.unwrap_or(false)
+    }
+
     fn start_call<T: Send + 'static>(
         &self,
         node: NodeId,

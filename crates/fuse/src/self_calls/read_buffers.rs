@@ -5,10 +5,12 @@
 use std::fs::{self, File};
 use std::io;
 use std::ops::Range;
-use std::os::unix::fs::FileExt;
+use std::os::fd::AsFd;
+use std::os::unix::fs::{FileExt, OpenOptionsExt};
 
 use bytes::Bytes;
 
+use super::read_status;
 use crate::mount_paths::MountPaths;
 use crate::nodes::NodeId;
 use crate::working_directories::scan::read_linked_node;
@@ -56,7 +58,7 @@ pub(super) fn write_to_mapping(mount_paths: &MountPaths, call: ReadCall, reply: 
     }
     let memory = File::options().read(true).write(true).open(format!("/proc/{thread}/mem"))?;
     // The offset of a descriptor changes only at the end of the call.
-    let mut offset = call.offset.map_or_else(|| read_descriptor_offset(thread, call.descriptor), Ok)?;
+    let mut offset = call.offset.map_or_else(|| read_descriptor_field(thread, call.descriptor, "pos:", 10), Ok)?;
     let (reply_end, mut is_mapped) = (reply.offset + reply.data.len() as u64, false);
     for (address, length) in list_buffers(&memory, &call)? {
         let (start, end) = (offset.max(reply.offset), offset.saturating_add(length).min(reply_end));
@@ -75,6 +77,18 @@ pub(super) fn write_to_mapping(mount_paths: &MountPaths, call: ReadCall, reply: 
         offset = offset.saturating_add(length);
     }
     Ok(is_mapped)
+}
+
+/// Whether `call` pins its buffer, and sends this mount no request. The `O_RDWR` handles of other mounts are direct too.
+pub(super) fn is_foreign_direct_read(mount_paths: &MountPaths, thread: u32, call: &ReadCall) -> io::Result<bool> {
+    let flags = read_descriptor_field(thread, call.descriptor, "flags:", 8)? as libc::c_int;
+    let link = format!("/proc/{thread}/fd/{}", call.descriptor);
+    let file = File::options().read(true).custom_flags(libc::O_PATH).open(&link)?;
+    let status = read_status(file.as_fd(), libc::AT_STATX_DONT_SYNC)?;
+    let is_storage = matches!(libc::mode_t::from(status.stx_mode) & libc::S_IFMT, libc::S_IFREG | libc::S_IFBLK);
+    Ok(is_storage
+        && !mount_paths.has_device(status.stx_dev_major, status.stx_dev_minor)
+        && (flags & libc::O_DIRECT != 0 || flags & libc::O_ACCMODE == libc::O_RDWR && read_linked_node(link).is_some()))
 }
 
 /// This write pins each page too. But if a later read finds the data, a page that is dirty or written back has it.
@@ -120,8 +134,8 @@ fn list_buffers(memory: &File, call: &ReadCall) -> io::Result<Vec<(u64, u64)>> {
     Ok(words.as_chunks().0.iter().map(|&[address, length]| (address, length)).collect())
 }
 
-fn read_descriptor_offset(thread: u32, descriptor: u32) -> io::Result<u64> {
+fn read_descriptor_field(thread: u32, descriptor: u32, label: &str, radix: u32) -> io::Result<u64> {
     let text = fs::read_to_string(format!("/proc/{thread}/fdinfo/{descriptor}"))?;
-    let offset = text.lines().find_map(|line| line.strip_prefix("pos:")?.trim().parse().ok());
-    offset.ok_or_else(|| io::Error::other(format!("the fdinfo of descriptor {descriptor} has no offset")))
+    let value = text.lines().find_map(|line| u64::from_str_radix(line.strip_prefix(label)?.trim(), radix).ok());
+    value.ok_or_else(|| io::Error::other(format!("the fdinfo of descriptor {descriptor} lacks {label}")))
 }

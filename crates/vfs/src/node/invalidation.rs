@@ -85,7 +85,10 @@ impl Node {
     }
 
     pub(super) async fn invalidate_range(&self, range: Range<u64>) {
-        let _change = self.start_mapping_change();
+        let change = self.start_mapping_change();
+        if change.is_some() {
+            self.state.borrow_mut().foreign_pins.record_drop();
+        }
         let invalidate = async |range| {
             let _guard = self.exclude_page_calls().await;
             self.mount.kernel.invalidate_pages(self.id, range).await;

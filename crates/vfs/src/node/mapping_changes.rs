@@ -43,6 +43,24 @@ impl Node {
     }
 }
 
+impl Node {
+    /// Call for a page fault of `thread`. `has_foreign_pins` tells whether that is in the direct read of another file system.
+    pub async fn examine_fault(&self, thread: u32, has_foreign_pins: impl AsyncFnOnce() -> bool) {
+        let is_due = thread != UNKNOWN_THREAD && self.state.borrow_mut().foreign_pins.record_fill(thread);
+        if is_due && has_foreign_pins().await {
+            self.state.borrow_mut().foreign_pins.record_pins();
+        }
+    }
+
+    /// Call before the result of `msync`, `fsync` or `close` is known.
+    pub fn check_foreign_pins(&self) {
+        let pins = std::mem::take(&mut self.state.borrow_mut().foreign_pins);
+        if pins.may_have_lost_data() {
+            self.report_uncertain_stores();
+        }
+    }
+}
+
 impl Mount {
     /// Runs `write_to_mapping` if the buffer of the direct read of `thread` can have lost pages. That must write the data through
     /// the present pages if the buffer is a shared mapping, and return whether it is one.

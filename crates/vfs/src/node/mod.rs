@@ -44,6 +44,8 @@ pub struct Mount {
     pub open_nodes: RefCell<HashMap<NodeId, Weak<Node>>>,
     /// The kernel holds back the write-backs of these nodes, which can be opened meanwhile.
     pub truncated_nodes: RefCell<Vec<NodeId>>,
+    /// The last change of size of each closed node that was growing beside a reader.
+    pub growth_times: RefCell<HashMap<NodeId, Duration>>,
     pub mapping_changes: RefCell<mapping_changes::MappingChanges>,
 }
 
@@ -141,6 +143,7 @@ impl Node {
             failed_fill: Cell::new(None),
         });
         mount.open_nodes.borrow_mut().insert(id, Rc::downgrade(&node));
+        node.restore_growth();
         node
     }
 
@@ -157,6 +160,7 @@ impl Node {
         }
         self.mount.open_nodes.borrow_mut().remove(&self.id);
         self.mount.kernel.close_control_descriptor(self.id);
+        self.save_growth();
         let (state, mut table) = (self.get_state(), self.mount.table.borrow_mut());
         let is_unconfirmed = state.size.is_stale() || self.is_retired.get();
         table.set_sent_size(self.id, SentSize { size: file.get_size(), is_unconfirmed });

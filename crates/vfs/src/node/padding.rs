@@ -4,12 +4,36 @@ use std::time::Duration;
 
 use super::Node;
 use crate::state::NodeState;
+use crate::state::padding::GROWTH_TIME;
 use crate::state::pages::Activity;
 
 const FIRST_CHECK_INTERVAL: Duration = Duration::from_micros(500);
 const MAX_CHECK_INTERVAL: Duration = Duration::from_millis(8);
 
+const MAX_GROWING_NODE_COUNT: usize = 1024;
+
 impl Node {
+    /// Call before the first handle. Each reader that opens a busy log would otherwise cause a search of all threads of the host.
+    pub(super) fn restore_growth(&self) {
+        let (now, saved_time) = (self.get_time(), self.mount.growth_times.borrow_mut().remove(&self.id));
+        let has_changed = self.get_state().pages.has_outdated_pages() && self.get_state().size.is_stale();
+        if let Some(time) = has_changed.then_some(now).or(saved_time).filter(|&time| now < time + GROWTH_TIME) {
+            self.state.borrow_mut().padding.continue_growth(time);
+            self.mount.kernel.expire_attributes(self.id);
+        }
+    }
+
+    /// Call after the last handle.
+    pub(super) fn save_growth(&self) {
+        let (now, mut times) = (self.get_time(), self.mount.growth_times.borrow_mut());
+        if let Some(time) = self.get_state().padding.find_growth_time(now) {
+            if times.len() >= MAX_GROWING_NODE_COUNT {
+                times.clear();
+            }
+            times.insert(self.id, time);
+        }
+    }
+
     pub fn limit_attribute_lease(&self, lease: Duration) -> Duration {
         self.state.borrow_mut().padding.limit_attribute_lease(lease, self.get_time())
     }

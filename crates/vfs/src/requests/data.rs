@@ -51,6 +51,14 @@ impl Vfs {
         self.mount.protect_read_buffer(thread, write_to_mapping).await
     }
 
+    /// K18. Call before the reply to a fill through the handle `id`. `has_foreign_pins` tells whether `thread` is in the direct
+    /// read of another file system, which is slow.
+    pub async fn examine_fault(&self, thread: u32, id: HandleId, has_foreign_pins: impl AsyncFnOnce() -> bool) {
+        if let Some(handle) = self.get_handle(id).ok().filter(|_| id.is_mappable()) {
+            handle.node.examine_fault(thread, has_foreign_pins).await;
+        }
+    }
+
     pub async fn write_data(&self, caller: &Caller<'_>, id: HandleId, request: WriteRequest<'_>) -> Result<(), Error> {
         let handle = self.use_handle(id)?;
         handle.set_editing_user(caller);

@@ -45,6 +45,7 @@ impl Vfs {
                 table,
                 open_nodes,
                 truncated_nodes: RefCell::default(),
+                growth_times: RefCell::default(),
                 mapping_changes: RefCell::default(),
             }),
             handles: RefCell::default(),

@@ -1,6 +1,7 @@
 //! Pure state machines. They neither wait nor call the kernel, and are `Send + Sync`.
 
 pub mod bursts;
+pub mod foreign_pins;
 pub mod handle_id;
 pub mod last_write;
 pub mod node_table;
@@ -19,6 +20,7 @@ pub const UNKNOWN_THREAD: u32 = 0;
 #[derive(Default)]
 pub struct NodeState {
     pub bursts: bursts::Bursts,
+    pub foreign_pins: foreign_pins::ForeignPins,
     pub last_write: Option<last_write::LastWrite>,
     pub padding: padding::Padding,
     pub pages: pages::PageState,

@@ -17,7 +17,7 @@ use super::readers::ReaderEvent;
 /// The window takes under a microsecond. The rest covers interrupts, which can count as run time.
 const MIN_RUN_TIME: Duration = Duration::from_micros(200);
 /// The attributes get no timeout for this long after a change of size.
-const GROWTH_TIME: Duration = Duration::from_secs(1);
+pub const GROWTH_TIME: Duration = Duration::from_secs(1);
 /// At this number of threads, the half with the oldest requests is forgotten.
 const MAX_THREAD_COUNT: usize = 512;
 
@@ -41,6 +41,16 @@ impl Padding {
             ReaderEvent::PagePadded => self.is_cached = true,
             ReaderEvent::ReadAnswered { .. } | ReaderEvent::GracePeriodEnded { .. } => {}
         }
+    }
+
+    /// Call before the first handle of a file that is growing, and expire its attributes. No thread can have a page yet.
+    pub fn continue_growth(&mut self, growth_time: Duration) {
+        (self.knows_all_readers, self.growth_end) = (true, growth_time + GROWTH_TIME);
+    }
+
+    /// The last change of size, if it still keeps the attributes from getting a timeout.
+    pub fn find_growth_time(&self, now: Duration) -> Option<Duration> {
+        (now < self.growth_end).then(|| self.growth_end - GROWTH_TIME)
     }
 
     pub fn record_reader(&mut self, thread: u32) {
@@ -131,6 +141,17 @@ mod tests {
         assert!(!padding.has_sent_request(holder));
         padding.handle_event(ReadArrived { thread: 7 });
         assert!(padding.has_sent_request(holder));
+    }
+
+    #[test]
+    fn growing_file_needs_no_search_until_its_attributes_get_a_timeout() {
+        let (mut padding, lease) = (Padding::default(), Duration::from_secs(5));
+        padding.continue_growth(Duration::ZERO);
+        padding.handle_event(PagePadded);
+        assert_eq!(padding.limit_attribute_lease(lease, Duration::ZERO), Duration::ZERO);
+        assert!(!padding.start_size_change(Duration::ZERO));
+        assert_eq!(padding.limit_attribute_lease(lease, GROWTH_TIME), lease);
+        assert!(padding.start_size_change(GROWTH_TIME));
     }
 
     #[test]

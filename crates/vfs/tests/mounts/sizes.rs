@@ -187,3 +187,16 @@ fn commit_at_a_new_leader_waits_for_the_kernels_of_idle_mounts() {
         }
     });
 }
+
+#[test]
+fn kernel_has_the_size_when_an_append_beyond_unsaved_bytes_returns() {
+    run_test(b"", async |fixture| {
+        let (mount, other) = (fixture.create_mount(AUSTIN), fixture.open_on_new_mount(APPEND).await);
+        let (reader, writer) = (fixture.open_file(&mount, READ).await, fixture.open_file(&mount, APPEND).await);
+        for round in 1..=20 {
+            other.write_at(0, b"one").await.unwrap();
+            writer.write_at(0, b"two").await.unwrap();
+            assert_eq!(reader.get_cached_size(), 6 * round);
+        }
+    });
+}

@@ -68,6 +68,9 @@ impl RunningEdit<'_> {
     /// Call once `range` has been written. The kernel assumes that it starts at `kernel_offset`.
     fn record_write(&mut self, old_size: u64, range: Range<u64>, kernel_offset: u64) {
         (self.is_growth, self.is_misplaced) = (range.end > old_size, range.start != kernel_offset);
+        if self.is_growth {
+            self.node.apply_size_event(SizeEvent::Grown);
+        }
         self.kernel_sizes = Some([old_size, kernel_offset.saturating_add(range.end - range.start)]);
     }
 

@@ -19,6 +19,8 @@ pub enum SizeEvent {
     EditArrived {
         write_bytes: u64,
     },
+    /// The running edit has extended the file.
+    Grown,
     /// `is_misplaced` means that the kernel assumes another end of the edit, and will derive its size from that.
     EditEnded {
         thread: u32,
@@ -92,6 +94,7 @@ impl SizeState {
                 self.end_call();
                 self.may_write_continue |= write_bytes >= MIN_PARTIAL_WRITE_BYTES;
             }
+            SizeEvent::Grown => self.has_unconfirmed_growth = true,
             SizeEvent::EditEnded { thread, write_bytes, is_growth, is_misplaced } => {
                 self.start_call(thread);
                 self.may_write_continue = write_bytes >= MIN_PARTIAL_WRITE_BYTES;

@@ -79,6 +79,8 @@ impl RunningEdit<'_> {
     async fn finish_edit(&self, edit: Edit<'_>) -> Result<(), Error> {
         let node = self.node;
         if (self.is_misplaced || node.get_state().size.is_stale()) && node.has_handle(HandleId::is_readable) {
+            // After a misplaced append, the kernel's size can exceed the file's, and would show the padding of a new last page.
+            let _suspension = node.start_activity(Activity::Suspension);
             node.raise_to_current_size().await;
         }
         Ok(edit.finish().await?)

@@ -84,3 +84,16 @@ No mount that lets the kernel cache can fix the rest. Take a reply with a timeou
 `stopped_server` show that the kernel then serves a later call without a request, however old the reply is. The nodes cannot tell that mount from a dead one. So
 either a dead mount blocks writers for good, or the later call gets an old answer. With stopped clocks, the same holds for the mount's own cache.
 A host that is often paused can choose `--no-cache`.
+
+## The offset after an append
+
+Case: `append_offset_misses_unsaved_append`. The kernel reads its own size before it sends the request, and sets the offset to that size plus the count of the reply.
+The count cannot exceed the length, and `lseek(SEEK_CUR)` sends no request. So two appends that overlap on two mounts always get offsets from the same size, and one is wrong.
+The attempts are by reasoning, and none was built.
+
+| Attempt | Result |
+|---|---|
+| Make the kernel repeat the call | It refuses `ERESTARTSYS` in a reply. `EINTR` or a count of 0 would fail most programs that share a log. |
+| Correct the offset through `pidfd_getfd` | The kernel stores it after the reply, and the program's next call can come first. |
+| Commit each append while another mount can append | It would fix appends that do not overlap, as in the case. The holder does not know of such a mount, so it needs a new recall at each `open` with `O_APPEND`, and a way to end that mode. Each append to a shared log would cost a commit. **This is left to try.** |
+| Commit each append after a handover | A third mount that gets a free delegation still misses the first one's handle. |

@@ -8,6 +8,6 @@ Found by a model tester.
 - **Fix.** An edit raises the size of a node with readers before its reply. A growth always reaches such a node by a raise, which waits for nothing.
 - **Regression.** The first version let `fstat` report the new size during that raise. A mapping then raised `SIGBUS` in 5 of 56 stress rounds. The growth is now
   recorded with the edit, and 60 rounds passed. It also served fills during the raise, whose padding a misplaced append then exposed: `zeros_beside_appender`
-  failed in 1 of 12 runs. They now wait.
+  failed in 1 of 12 runs. They now wait, which `mapping_gets_no_zeros_beside_appends_after_unsaved_truncations` checks.
 - **Cost.** Two `statx` calls and a notification for each such change. Not measured.
 - **Test.** `tests/cases/sendfile_misses_saved_append.py`, `kernel_has_the_size_when_an_append_beyond_unsaved_bytes_returns`.

@@ -200,3 +200,19 @@ fn kernel_has_the_size_when_an_append_beyond_unsaved_bytes_returns() {
         }
     });
 }
+
+#[test]
+fn mapping_gets_no_zeros_beside_appends_after_unsaved_truncations() {
+    run_test(&[1; 100], async |fixture| {
+        let (mount, other) = (fixture.create_mount(AUSTIN), fixture.open_on_new_mount(WRITE).await);
+        let (reader, writer) = (fixture.open_file(&mount, READ).await, fixture.open_file(&mount, APPEND).await);
+        let write = async {
+            for _ in 0..200 {
+                other.set_size(100).await.unwrap();
+                writer.write_at(0, &[1; 200]).await.unwrap();
+            }
+        };
+        let read = async || assert!(!reader.load_bytes(0, 4096).await.unwrap().contains(&0));
+        fixture.repeat_during(write, read).await;
+    });
+}

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """austin rotates `job.log` while munich appends a line. After convergence, haifa is added and creates the new `job.log`.
 Control: munich creates it.
-Right outcome: as if the write had preceded the rename, munich's line is in the backup until austin replaces that."""
+Right outcome: munich's line is in the backup and in one suffixed link, which remains when austin replaces the backup."""
 
 from pathlib import Path
 

@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
 """munich is cut off and appends a line to `job.log`. austin rotates the file, and bengaluru creates the new `job.log`.
-Right outcome: as if the write had preceded the rename, munich's line is in the backup until austin replaces that."""
+Right outcome: munich's line is in the backup and in one suffixed link, which remains when austin replaces the backup."""
 
 from pathlib import Path
 

@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
 """austin renames `top.v` to `top.v~` while munich appends a line. The line arrives, and austin creates the new `top.v`.
-Right outcome: as if the write had preceded the rename, munich's line is in the backup until austin replaces that."""
+Right outcome: munich's line is in the backup and in one suffixed link, which remains when austin replaces the backup."""
 
 from pathlib import Path
 

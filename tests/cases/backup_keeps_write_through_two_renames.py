@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """munich is cut off and appends a line to `job.log`. austin rotates it in two steps, to a temporary name and then into `old/`. The write
 arrives, and austin creates the new `job.log`. Control: one rename, into `old/`.
-Right outcome: as if the write had preceded the rename, munich's line is in the backup until austin replaces that."""
+Right outcome: munich's line is in the backup and in one suffixed link, which remains when austin replaces the backup."""
 
 from pathlib import Path
 

@@ -13,9 +13,10 @@ def read_files(cluster: Cluster, sites: list[str]) -> list[dict[str, str]]:
 
 
 def check_backup(cluster: Cluster, sites: list[str], name: str, backup_name: str) -> Result:
-    """Expects the files that the append and then the rotation leave on a local disk, before and after a second rotation."""
+    """Expects the append in the backup and in one further file at each site, and in that file after a second rotation."""
     before = read_files(cluster, sites)
     (cluster.get_mount("austin") / name).rename(cluster.get_mount("austin") / backup_name)
     after = read_files(cluster, sites)
-    is_kept = all(files == {name: "two\n", backup_name: "one\n" + LINE} for files in before)
-    return Result(is_kept and all(files == {backup_name: "two\n"} for files in after), f"{before=}, {after=}")
+    kept = {path: "one\n" + LINE for path in before[0] if ".conflict-" in path}
+    is_kept = len(kept) == 1 and all(files == {name: "two\n", backup_name: "one\n" + LINE, **kept} for files in before)
+    return Result(is_kept and all(files == {backup_name: "two\n", **kept} for files in after), f"{before=}, {after=}")

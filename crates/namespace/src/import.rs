@@ -16,6 +16,8 @@ pub(crate) fn is_site_local(key: &[u8]) -> bool {
                 | RowKey::Truncated(_)
                 | RowKey::TokenSecret
                 | RowKey::VacatedName(_)
+                | RowKey::RacedName(_)
+                | RowKey::Opening { .. }
                 | RowKey::RemoteUnlink(_)
                 | RowKey::Lineage(_)
                 | RowKey::DirectoryRevival(_)

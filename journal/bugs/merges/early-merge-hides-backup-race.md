@@ -18,11 +18,20 @@ That passed the first two cases below. A model tester then found:
 
 The mount that reused the name also kept its cached listing without the new name, until such a call recalled the listing from its own client.
 
-**No fix keeps all rules.** Once the write is merged, the state equals that of `mv f f.old` beside an edit, for which both take effect without a
-conflict. To survive the next save, the write needs a further name. If the merge adds it, that rule breaks. If the create or the next save adds it, a call
-has an effect beyond POSIX, as in the attempt. This does not apply if a third site creates the file before it has the write. A fix for that needs a
-replacement for each rename, not one for each site.
+**A wrong conclusion.** The bug was then closed by definition, because the result is that of the write followed by the rename. To survive the next save, the
+write does need a further name. But a call that reuses the name already adds one if the write is merged, and `mv f f.old` beside an edit needs none.
 
-**Closed by definition.** The result is that of the write followed by the rename, as on ext4.
+**Fix.** Only a merge that finds the race stores anything, as a `RacedName` row of the file, so no rename pays and no replacement is evicted without a race.
 
-**Tests.** The four cases `backup_keeps_write_*` assert that result at every site.
+- The site of the rename keeps its `VacatedName` row, and its reuse of the name leaves that write unobserved.
+- The writer's site remembers the first name that the file has lost, and looks it up until another file has it. It then publishes the replacement, unless the
+  write has one. That covers a third or an added site. It is an operation of 0.4.0, so all sites merge it alike, and `sync` waits for it.
+
+A first version had only the second part. It lost the write when two rotations followed each other within a round trip (`second_rename_hides_backup_race`).
+
+**Cost.** A call that reuses a vacated name reads one more row. A raced name is looked up up to ten times a second, for 10 minutes. Not measured.
+
+**Remains.** A backup that is replaced before the writer's link arrives loses the write, if a third site has reused the name, or if the file's record is on another shard than that name and the rename was stable. A name that
+is reused after 10 minutes counts as unrelated.
+
+**Tests.** `early_merge_hides_backup_race`, `third_site_ends_backup_save`, `second_rename_hides_backup_race`, `added_site_misses_backup_race`, `own_listing_misses_conflict_link` and the four cases `backup_keeps_write_*`.

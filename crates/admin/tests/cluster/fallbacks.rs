@@ -505,7 +505,8 @@ fn restricted_content_leaves_a_concurrent_version_unchanged() {
                 update.await;
                 handle.close().await.unwrap();
             }
-            run_script(&fixture, &reader, "", "sleep 5").await;
+            // The first `chmod` has raced the write, so it publishes nothing.
+            run_script(&fixture, &reader, "", "sleep 5; chmod f 644").await;
             let names = list_names(&reader, Inode::ROOT).await;
             assert_eq!(names.len(), 2);
             retire_munich(&fixture).await;

@@ -1,8 +1,8 @@
 //! Decides which relocations would give further users access.
 //!
 //! A *barrier* is the ownership of a directory that some users cannot search. A relocation is harmless if the barriers of the target
-//! and its ancestors exclude everybody whom those of a source exclude. Nodes do not know the members of a group, so the owner of an
-//! inode counts as a member of any group that a barrier admits.
+//! and its ancestors exclude everybody whom those of a source exclude. Nodes do not know the members of a group. So the owner of a
+//! barrier counts as a member of any group that another one admits, and so does the owner of an inode without [`FOREIGN_WRITER_BIT`].
 
 use std::collections::BTreeMap;
 
@@ -13,6 +13,9 @@ use smallvec::SmallVec;
 use super::Relocation;
 use crate::access::ROOT_UID;
 use crate::{Inode, Ownership, RestrictionScope, Restrictions};
+
+/// In the mode of a relocated inode: another user than its owner can have written its content, so the owner may have had no access.
+pub const FOREIGN_WRITER_BIT: u32 = 1 << 16;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Barrier {
@@ -45,13 +48,14 @@ impl Barrier {
     }
 
     /// The restriction that replaces this barrier for an inode with `ownership`.
-    fn get_equivalent_scope(self, ownership: Ownership) -> RestrictionScope {
-        if self.admits_group && ownership.gid == self.gid {
-            RestrictionScope::Others
-        } else if self.admits_group || self.admits_others || [self.uid, ROOT_UID].contains(&ownership.uid) {
-            RestrictionScope::Group
-        } else {
+    pub(super) fn get_equivalent_scope(self, ownership: Ownership) -> RestrictionScope {
+        let is_member = (self.admits_group || self.admits_others) && ownership.mode & FOREIGN_WRITER_BIT == 0;
+        if !is_member && ![self.uid, ROOT_UID].contains(&ownership.uid) {
             RestrictionScope::Owner
+        } else if self.admits_group && ownership.gid == self.gid {
+            RestrictionScope::Others
+        } else {
+            RestrictionScope::Group
         }
     }
 }

@@ -4,9 +4,9 @@ use pandofs_types::VersionVector;
 use serde::{Deserialize, Serialize};
 
 use super::Parents;
-use crate::{DirectoryChange, DirectoryRecord, FileChange, FileRecord, Timestamp};
+use crate::{DirectoryChange, DirectoryRecord, FileChange, FileRecord, Ownership, Timestamp};
 
-/// It travels with each write, link, move, narrowing and report of an undone move, and is not stored. Operations of formats 1 to 3 have none.
+/// It travels with each write, link, move, change of the access of a file, narrowing and report of an undone move, and is not stored. Operations of formats 1 to 3 have none.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct OperationContext {
     /// For each other site, the time through which its operations on the record had been merged.
@@ -16,6 +16,9 @@ pub struct OperationContext {
     pub parents: Parents,
     /// Whether the file had further links, which the write did not load.
     pub has_unloaded_links: bool,
+    /// For a write: the assigned ownership of the file, unless everybody could read that. An extension of the stream item carries it.
+    #[serde(skip)]
+    pub ownership: Option<Ownership>,
 }
 
 impl OperationContext {
@@ -28,6 +31,7 @@ impl OperationContext {
     ) -> Option<Self> {
         let parents = match change {
             FileChange::Link { .. } => Parents::new(),
+            FileChange::SetAttributes { update, .. } if update.ownership.is_some() => Parents::new(),
             FileChange::Write { .. } if record.is_deleted() => {
                 record.find_first_link().map(|link| link.location.parent).into_iter().collect()
             }
@@ -35,7 +39,8 @@ impl OperationContext {
             _ => return None,
         };
         let merged = if record.is_partial() { get_merged() } else { VersionVector::default() };
-        let context = Self { merged, parents, has_unloaded_links: record.overflow.unloaded_link_count > 0 };
+        let context =
+            Self { merged, parents, has_unloaded_links: record.overflow.unloaded_link_count > 0, ownership: None };
         Some(context.with_observed(timestamp, record.versions.iter().map(|version| version.timestamp)))
     }
 
@@ -50,6 +55,11 @@ impl OperationContext {
         let is_mkdir = placement.creation.is_some() && placement.timestamp.pin.is_none();
         let observed = record.placements.iter().map(|each| each.timestamp.get_operation_timestamp());
         (!is_mkdir).then(|| Self { merged: get_merged(), ..Self::default() }.with_observed(timestamp, observed))
+    }
+
+    /// For a write to a file with the assigned `ownership`.
+    pub fn with_ownership(self, ownership: Ownership) -> Self {
+        Self { ownership: Some(ownership).filter(|each| !each.is_readable_by_all()), ..self }
     }
 
     fn with_observed(mut self, timestamp: Timestamp, observed: impl Iterator<Item = Timestamp>) -> Self {

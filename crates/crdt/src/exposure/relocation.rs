@@ -3,10 +3,10 @@
 use serde::{Deserialize, Serialize};
 use smallvec::{SmallVec, smallvec};
 
-use super::OperationContext;
+use super::{FOREIGN_WRITER_BIT, OperationContext};
 use crate::{
-    DirectoryChange, DirectoryRecord, FileChange, FileKind, FileRecord, Inode, Link, Placement, Stamp, Timestamp,
-    Topology,
+    DirectoryChange, DirectoryRecord, FileChange, FileKind, FileRecord, Inode, Link, Ownership, Placement, Stamp,
+    Timestamp, Topology, Version,
 };
 
 pub type Parents = SmallVec<[Inode; 1]>;
@@ -50,6 +50,14 @@ impl Relocation {
 }
 
 impl FileRecord {
+    /// The ownership, with [`FOREIGN_WRITER_BIT`] if another user has written one of the loaded versions.
+    pub fn get_marked_ownership(&self) -> Ownership {
+        let is_foreign = |version: &Version| version.observed_unlinks.contains(&Version::FOREIGN_WRITER_MARK);
+        let ownership = self.attributes.ownership.get_value();
+        let flag = if self.versions.iter().any(is_foreign) { FOREIGN_WRITER_BIT } else { 0 };
+        Ownership { mode: ownership.mode | flag, ..ownership }
+    }
+
     /// The directories of the loaded visible links.
     pub fn list_parents(&self) -> Parents {
         if let ([link], []) = (&self.links[..], &self.tombstones[..]) {

@@ -107,6 +107,12 @@ pub enum Call {
     ReplaceFile(super::FileReplacement),
     /// A `MakeDirectory`, `CreateFile` or `LinkFile` that removes the entry at its location, as a rename would.
     ReplaceEntry(Box<Call>),
+    /// Gives the file a suffixed link, as the site of the rename would have, because another file has taken its `name`. It does nothing unless
+    /// the file [needs that](FileRecord::needs_replacement).
+    KeepRacedWrite {
+        inode: Inode,
+        name: RacedName,
+    },
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -140,6 +146,16 @@ pub enum TopologyLock {
 pub struct VacatedName {
     pub inode: Inode,
     pub renamed_at: Timestamp,
+    /// A site whose write has raced that call, and has been merged since. It is not stored with the name.
+    #[serde(skip)]
+    pub raced_site: Option<SiteId>,
+}
+
+/// A name that a call of another site has taken from a regular file, which kept another, while this site wrote to the file.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RacedName {
+    pub location: Location,
+    pub vacated_at: Timestamp,
 }
 
 /// The state of one site, as one transaction sees it. It stays unchanged while a call is planned.

@@ -1,4 +1,5 @@
-//! Deletes each `VacatedName` row once its rename is stable, so that no racing write can arrive any more.
+//! Deletes each `VacatedName` row once its rename is stable, so that no racing write can arrive any more. A row stays while
+//! its shard has a `RacedName` row of its file.
 
 use std::rc::Rc;
 use std::time::Duration;
@@ -23,19 +24,27 @@ pub(crate) async fn purge_vacated_names(state: Rc<NodeState>, store: Rc<Store>, 
     loop {
         runtime.sleep(PASS_INTERVAL).await;
         let (horizon, mut range) = (state.get_stable_timestamps(shard).horizon, ranges::get_vacated_range(None));
+        let (has_raced_names, mut has_kept_row) = (state.has_raced_names(shard), false);
+        let mut is_raced = |value: &[u8]| {
+            let is_raced = has_raced_names
+                && table.get(&RowKey::RacedName(decode_stored::<VacatedName>(value).inode).encode()).is_some();
+            has_kept_row |= is_raced;
+            is_raced
+        };
         while horizon != previous_horizon
             && let rows = table.scan(&range, BATCH_LIMIT)
             && let Some((last_key, _)) = rows.last()
         {
             range = range.start_after(last_key);
-            let keys =
-                Vec::from_iter(rows.into_iter().filter(|(_, value)| is_stable(value, horizon)).map(|(key, _)| key));
+            let keys = Vec::from_iter(
+                rows.into_iter().filter(|(_, value)| is_stable(value, horizon) && !is_raced(value)).map(|(key, _)| key),
+            );
             if !keys.is_empty() && delete_rows(&store, shard, keys, horizon).await.is_err() {
                 break;
             }
             runtime.yield_now().await;
         }
-        previous_horizon = horizon;
+        previous_horizon = if has_kept_row { 0 } else { horizon };
     }
 }
 

@@ -12,14 +12,14 @@ use std::collections::BTreeMap;
 use std::mem;
 
 use pandofs_crdt::{
-    AccessRegister, Change, FileChange, FileRecord, Inode, Link, Operation, OperationContext, Ownership, Relocation,
-    Restrictions, SearchAccess, Timestamp, compute_restrictions,
+    AccessRegister, Change, FOREIGN_WRITER_BIT, FileChange, FileRecord, Inode, Link, Operation, OperationContext,
+    Ownership, Relocation, Restrictions, SearchAccess, Timestamp, compute_restrictions,
 };
 use pandofs_protocol::is_directory_inode;
 use pandofs_runtime::{HashMap, HashSet, count, probe};
 use pandofs_storage::ScanLimit;
 use pandofs_store::{JobAborted, JobStep, LockMode, Write, WriteBatch};
-use pandofs_transport::ShardId;
+use pandofs_transport::{ShardId, SiteId};
 
 use super::departures::find_relocations;
 use super::inherited_access::merge_inherited_access;
@@ -28,6 +28,7 @@ use super::topology::Draft;
 use super::undone_moves::check_undone_moves;
 use crate::application::NodeState;
 use crate::locks::{get_header_lock, get_path_change_lock};
+use crate::mutation::{NameRace, write_raced_names};
 use crate::path_changes::{CheckState, PathChangeKey, write_path_change};
 use crate::rows::{Header, HeaderDelta, RowKey, decode_stored, ranges};
 use crate::search_access::write_search_access;
@@ -41,18 +42,25 @@ pub(super) struct FileRelocations {
     contexts: OperationContexts,
     /// For the links of formats 1 to 3, which have none.
     default_context: OperationContext,
-    /// The files that the cut links or moves, and that can have unsaved edits.
+    /// The files that the cut links, moves or gives other attributes, and that can have unsaved edits.
     edited_files: HashSet<Inode>,
     relocations: Vec<Relocation>,
     /// The writes to files of which only some links were loaded.
     partial_writes: Vec<(Inode, Timestamp)>,
     /// Of the files in both lists.
     ownerships: BTreeMap<Inode, Ownership>,
+    /// The files that a race with a change of their own access has restricted.
+    restricted_files: Vec<Inode>,
+    /// The first race of each file between a write and a call that has vacated its name.
+    raced_names: BTreeMap<Inode, NameRace>,
+    site: SiteId,
 }
 
 impl FileRelocations {
     pub fn new(state: &NodeState, shard: ShardId, operations: &[Operation], contexts: OperationContexts) -> Self {
-        let links = operations.iter().filter(|each| matches!(each.change, Change::File(FileChange::Link { .. })));
+        let links = operations.iter().filter(|each| {
+            matches!(each.change, Change::File(FileChange::Link { .. } | FileChange::SetAttributes { .. }))
+        });
         let edited_files =
             links.map(|each| each.inode).filter(|&inode| state.file_leaders.is_edited(shard, inode)).collect();
         Self {
@@ -65,6 +73,9 @@ impl FileRelocations {
             relocations: Vec::new(),
             partial_writes: Vec::new(),
             ownerships: BTreeMap::new(),
+            restricted_files: Vec::new(),
+            raced_names: BTreeMap::new(),
+            site: state.create_stamp(0).timestamp.origin,
         }
     }
 
@@ -73,7 +84,22 @@ impl FileRelocations {
         let (context, previous_count) = (self.contexts.get(&(inode, stamp.timestamp)), self.relocations.len());
         let context = context.or(matches!(change, FileChange::Link { .. }).then_some(&self.default_context));
         let edited_parents = self.edited_files.contains(&inode).then(|| record.list_parents());
+        let previous_ownership = record.attributes.ownership.get_assigned_value();
+        if let Some(raced) = record.find_raced_name(self.site, stamp.timestamp, change, context) {
+            self.raced_names.entry(inode).or_insert(NameRace::OwnWrite(raced));
+        } else if record.is_write_to_vacated_name(self.site, change, context) {
+            self.raced_names.entry(inode).or_insert(NameRace::OwnRename(stamp.timestamp.origin));
+        }
         record.merge_change(inode, stamp, change, context, &mut self.relocations);
+        if record.restrict_widened_access(
+            stamp.timestamp,
+            change,
+            context,
+            previous_ownership,
+            edited_parents.is_some(),
+        ) {
+            self.restricted_files.push(inode);
+        }
         if let Some(parents) = edited_parents {
             self.relocations.extend(record.list_edit_relocations(inode, &parents, stamp.timestamp));
         }
@@ -81,7 +107,7 @@ impl FileRelocations {
             matches!(change, FileChange::Write { .. }) && context.is_some() && record.overflow.unloaded_link_count > 0;
         self.partial_writes.extend(is_partial_write.then_some((inode, stamp.timestamp)));
         if is_partial_write || self.relocations.len() > previous_count || self.ownerships.contains_key(&inode) {
-            self.ownerships.insert(inode, record.attributes.ownership.get_value());
+            self.ownerships.insert(inode, record.get_marked_ownership());
         }
     }
 
@@ -92,6 +118,8 @@ impl FileRelocations {
         step: &mut JobStep,
         outbox: &mut Outbox,
     ) -> Result<bool, JobAborted> {
+        self.restricted_files.into_iter().for_each(|inode| mark_restriction(step, inode));
+        write_raced_names(state, step, self.raced_names);
         for (inode, timestamp) in self.partial_writes {
             let context = &self.contexts[&(inode, timestamp)];
             for link in read_unobserved_links(state, step, inode, timestamp, context).await? {
@@ -106,6 +134,11 @@ impl FileRelocations {
         }
         Ok(has_relocations)
     }
+}
+
+fn mark_restriction(step: &mut JobStep, inode: Inode) {
+    probe!("namespace.inode_restricted");
+    step.write(Write::Put { key: &RowKey::UnpublishedRestriction(inode).encode_inline()[..], value: &[] });
 }
 
 /// The placements in the committed `Link` rows of `inode` that the operation at `timestamp` has not observed.
@@ -198,6 +231,9 @@ impl ExposureCheck {
                     write_search_access(directory, Some(access), &mut |write| writes.push(write));
                 }
             }
+            // Anybody who could enter a directory can have written in it.
+            let directories = self.ownerships.iter_mut().filter(|(inode, _)| is_directory_inode(**inode));
+            directories.for_each(|(_, ownership)| ownership.mode |= FOREIGN_WRITER_BIT);
             (compute_restrictions(&self.relocations, &self.parents, self.ownerships), writes)
         };
         let (restrictions, writes) = step.run_computation(compute).await?;
@@ -268,8 +304,7 @@ pub(super) async fn apply_restrictions(
 ) -> Result<(), JobAborted> {
     let is_home = |inode| state.shards.get_home_shard(inode) == shard;
     for &(inode, _) in restrictions.iter().filter(|(inode, _)| is_home(*inode)) {
-        probe!("namespace.inode_restricted");
-        step.write(Write::Put { key: &RowKey::UnpublishedRestriction(inode).encode_inline()[..], value: &[] });
+        mark_restriction(step, inode);
     }
     let registers = restrictions.into_iter().map(|(inode, each)| (inode, AccessRegister::from_restrictions(each)));
     let (directories, files): (Vec<_>, Vec<_>) = registers.partition(|(inode, _)| is_directory_inode(*inode));

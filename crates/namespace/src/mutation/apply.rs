@@ -73,6 +73,7 @@ impl Mutation<'_, '_> {
                 self.update_search_access(operation, &delta)?;
                 self.add_header_delta(operation.inode, delta, &mut deltas)?;
             }
+            annotations.opening = self.describe_opening(operation)?;
             annotations.context = self.record_operation_context(operation, plan)?;
             publish_operation(self.transaction, self.state.shards, operation, &annotations, &plan.files, is_rewrite);
         }
@@ -128,6 +129,7 @@ impl Mutation<'_, '_> {
     fn apply_entry_change(&mut self, change: &EntryChange, deltas: &mut HeaderDeltas) -> Result<(), Interrupt> {
         let (parent, before, after) = (change.location.parent, change.before.as_ref(), change.after.as_ref());
         let shard = self.lock_partition(parent, NameHash::compute(&change.location.name))?.shard;
+        self.has_revived_link |= after.is_some_and(|entry| entry.claim.is_revived);
         let delta = deltas.get_delta(parent, shard);
         delta.file_count += write_entry(before, after, &mut |write| self.transaction.write(shard, write));
         delta.listing.mtime.apply_entry_change(change);

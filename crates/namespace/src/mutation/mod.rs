@@ -17,6 +17,8 @@ mod excerpt;
 mod file_locks;
 mod filesets;
 mod internal_calls;
+mod openings;
+mod raced_names;
 mod removed_directory;
 mod replacements;
 mod restrictions;
@@ -37,7 +39,7 @@ use pandofs_protocol::{
     get_inode_origin, is_directory_inode,
 };
 use pandofs_runtime::codec::encode;
-use pandofs_store::{Author, Interrupt, LeaseWriter, PendingValues, Store, StoreError, Transaction};
+use pandofs_store::{Author, Interrupt, LeaseWriter, LockMode, PendingValues, Store, StoreError, Transaction};
 use pandofs_transport::ShardId;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
@@ -46,6 +48,8 @@ pub(crate) use self::commit_files::validate_commits;
 pub(crate) use self::copies::validate_copies;
 use self::excerpt::{Excerpt, ExcerptRequest, serve_excerpt};
 use self::filesets::QuotaState;
+pub use self::raced_names::NameRace;
+pub(crate) use self::raced_names::write_raced_names;
 use self::view::LockedHeader;
 use crate::application::NodeState;
 use crate::delegation::CommitQuery;
@@ -109,6 +113,8 @@ struct Mutation<'a, 'b> {
     quota: &'a mut QuotaState,
     /// Set once the entry at the name of the call's creation is known to be removable. That name then counts as unused.
     is_replacing: bool,
+    /// The call adds a conflict name, which its client cannot derive from the reply.
+    has_revived_link: bool,
 }
 
 impl NamespaceService {
@@ -204,6 +210,7 @@ impl NamespaceService {
                 required_pins: &mut required_pins,
                 quota,
                 is_replacing: false,
+                has_revived_link: false,
             };
             let response = create_response(run(&mut mutation))?;
             if matches!(response, Response::Redirect(_)) {
@@ -275,6 +282,11 @@ impl Mutation<'_, '_> {
     /// Exempts the keys of `writer` from recalls, and grants it those of the inode that the call has created.
     fn name_author(&mut self, writer: Option<&LeaseWriter>, call: &Call, reply: &Reply) {
         let mut lease_writer = writer.cloned();
+        if let Some(writer) = lease_writer.as_mut().filter(|_| self.has_revived_link) {
+            // Only the key of a listing is shared. It is recalled from the caller too.
+            writer.keys.retain(|key| key.least_mode == LockMode::Exclusive);
+            writer.released_keys.retain(|key| key.least_mode == LockMode::Exclusive);
+        }
         match (&mut lease_writer, reply, *self.new_inode) {
             (Some(writer), Reply::File(_), Some(file)) => writer.keys.push(get_inode_key(file).lease),
             (Some(writer), Reply::Attributes(_), Some(new)) => {

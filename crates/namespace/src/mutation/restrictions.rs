@@ -3,11 +3,11 @@
 //! A merge publishes no restriction. It leaves an `UnpublishedRestriction` row, which the leader of that shard turns into one.
 
 use pandofs_crdt::{
-    Change, FileChange, FileUpdate, Inode, Operation, OperationContext, PathChange, Plan, Restrictions, SearchAccess,
-    Stamp, Timestamp, is_narrowing,
+    Change, FileChange, FileUpdate, Inode, Operation, OperationContext, Ownership, PathChange, Plan, Restrictions,
+    SearchAccess, Stamp, Timestamp, Version, is_narrowing,
 };
 use pandofs_protocol::is_directory_inode;
-use pandofs_store::{Interrupt, LockMode, StoreError, Write};
+use pandofs_store::{Interrupt, LockMode, StoreError, VersionVector, Write};
 use pandofs_transport::ShardId;
 
 use super::attributes::append_file_change;
@@ -46,6 +46,22 @@ pub(super) fn repeat_file_restrictions(plan: &mut Plan, inode: Inode) {
     }
 }
 
+/// Marks the version that `plan` writes to the file `inode`, unless `writer_uid` owns that.
+pub(super) fn mark_foreign_write(plan: &mut Plan, inode: Inode, writer_uid: u32) {
+    let Some(FileUpdate { after, .. }) = plan.files.iter_mut().find(|update| update.inode == inode) else { return };
+    if after.attributes.ownership.get_assigned_value().uid == writer_uid {
+        return;
+    }
+    for operation in plan.operations.iter_mut().filter(|operation| operation.inode == inode) {
+        if let Change::File(FileChange::Write { observed_unlinks, .. }) = &mut operation.change
+            && let Some(version) = after.versions.iter_mut().find(|each| each.timestamp == operation.stamp.timestamp)
+        {
+            observed_unlinks.push(Version::FOREIGN_WRITER_MARK);
+            version.observed_unlinks.clone_from(observed_unlinks);
+        }
+    }
+}
+
 impl Mutation<'_, '_> {
     /// The context with which `operation`, which is part of `plan`, is published. Stores its [`PathChange`]s.
     pub(super) fn record_operation_context(
@@ -73,6 +89,28 @@ impl Mutation<'_, '_> {
         Ok(context)
     }
 
+    /// See [`crate::stream::Annotations::opening`].
+    pub(super) fn describe_opening(
+        &mut self,
+        operation: &Operation,
+    ) -> Result<Option<(Ownership, VersionVector)>, Interrupt> {
+        let Change::DirectoryAttributes(update) = &operation.change else { return Ok(None) };
+        let is_existing = ![Some(Inode::ROOT), *self.new_inode].contains(&Some(operation.inode));
+        let Some(after) = update.ownership.filter(|_| is_existing) else { return Ok(None) };
+        let before = self.lock_home_header(operation.inode, LockMode::Shared)?.get_ownership();
+        Ok(is_narrowing(after, before).then(|| (before, self.get_merged_vector())))
+    }
+
+    fn get_merged_vector(&self) -> VersionVector {
+        let store = &self.service.store;
+        store
+            .router
+            .layout
+            .list_sites()
+            .map(|site| (site, store.shards.get_merged_timestamp(self.shard, site)))
+            .collect()
+    }
+
     /// Keeps the `SearchAccess` row of the directory of `operation` valid. `delta` is that of the operation.
     pub(super) fn update_search_access(&mut self, operation: &Operation, delta: &HeaderDelta) -> Result<(), Interrupt> {
         let directory = operation.inode;
@@ -96,13 +134,22 @@ impl Mutation<'_, '_> {
     }
 
     fn create_operation_context(&self, operation: &Operation, plan: &Plan) -> Option<OperationContext> {
-        let (store, timestamp) = (&self.service.store, operation.stamp.timestamp);
-        let get_merged_time = |site| (site, store.shards.get_merged_timestamp(self.shard, site));
-        let get_merged = || store.router.layout.list_sites().map(get_merged_time).collect();
+        let (timestamp, get_merged) = (operation.stamp.timestamp, || self.get_merged_vector());
         match &operation.change {
             Change::File(change) => {
                 let update = plan.files.iter().find(|update| update.inode == operation.inode)?;
-                OperationContext::from_file_change(timestamp, change, &update.after, get_merged)
+                let context = OperationContext::from_file_change(timestamp, change, &update.after, get_merged)?;
+                if !matches!(change, FileChange::Write { .. }) {
+                    return Some(context);
+                }
+                // Only a change of access that follows the write in its transaction has not reached the other sites with it.
+                let is_later_change = |other: &Operation| {
+                    other.inode == operation.inode
+                        && other.stamp.timestamp > timestamp
+                        && matches!(other.change, Change::File(FileChange::SetAttributes { .. }))
+                };
+                let before = update.before.as_ref().filter(|_| plan.operations.iter().any(is_later_change));
+                Some(context.with_ownership(before.unwrap_or(&update.after).attributes.ownership.get_assigned_value()))
             }
             Change::Directory(change) => {
                 let (_, record) = plan.directories.iter().find(|(inode, _)| *inode == operation.inode)?;

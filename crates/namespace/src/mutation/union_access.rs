@@ -17,20 +17,37 @@ use crate::rows::{Header, RowKey};
 use crate::service::NamespaceService;
 
 const RETRY_INTERVAL: Duration = Duration::from_millis(100);
+/// While a shard has raced names, a pass follows the previous one after this multiple of its duration, plus `RETRY_INTERVAL`.
+const PAUSE_FACTOR: u32 = 20;
+const MAX_PAUSE: Duration = Duration::from_secs(5);
 
 impl NamespaceService {
     /// Checks each union with the home `shard` after its members or their access have changed, while this node leads that.
-    /// Each pass first publishes the restrictions of merges, for which `sync` waits in the same way.
+    /// Each pass first publishes the restrictions of merges and checks the openings and raced names, for which `sync` waits in the same way.
     pub async fn record_union_access(self: Rc<Self>, shard: ShardId) {
         let (runtime, checks) = (&self.store.router.runtime, self.state.get_union_checks(shard));
+        let mut pause = None;
         loop {
-            checks.signal.notified().await;
+            match pause.take() {
+                Some(pause) => _ = runtime.run_with_timeout(pause, checks.signal.notified()).await,
+                None => checks.signal.notified().await,
+            }
             if !self.store.shards.is_leading(shard) {
                 continue;
             }
             checks.started_pass_count.update(|count| count + 1);
             while self.store.shards.is_leading(shard) && self.publish_restrictions(shard).await.is_err() {
                 runtime.sleep(RETRY_INTERVAL).await;
+            }
+            while self.store.shards.is_leading(shard) && self.check_openings(shard).await.is_err() {
+                runtime.sleep(RETRY_INTERVAL).await;
+            }
+            let start = runtime.get_monotonic_time();
+            while self.store.shards.is_leading(shard) && self.check_raced_names(shard).await.is_err() {
+                runtime.sleep(RETRY_INTERVAL).await;
+            }
+            if self.store.shards.is_leading(shard) && self.state.has_raced_names(shard) {
+                pause = Some(MAX_PAUSE.min(RETRY_INTERVAL + PAUSE_FACTOR * (runtime.get_monotonic_time() - start)));
             }
             let mut directories = self.state.take_unchecked_unions(shard);
             while self.store.shards.is_leading(shard)

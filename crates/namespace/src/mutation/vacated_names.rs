@@ -24,7 +24,10 @@ impl Mutation<'_, '_> {
         let (shard, locations) = self.list_member_locations(location)?;
         let rows = locations.into_iter().map(|location| self.read_vacated_row(shard, location));
         let rows = rows.collect::<Result<SmallVec<[_; 1]>, _>>()?;
-        Ok(rows.into_iter().flatten().max_by_key(|vacated| vacated.renamed_at))
+        let Some(vacated) = rows.into_iter().flatten().max_by_key(|vacated| vacated.renamed_at) else {
+            return Ok(None);
+        };
+        Ok(Some(VacatedName { raced_site: self.find_raced_site(vacated)?, ..vacated }))
     }
 
     pub(super) fn write_vacated_names(&mut self, plan: &Plan) -> Result<(), Interrupt> {

@@ -128,6 +128,7 @@ fn generate_options(random: &Simulation) -> NodeOptions {
     store.min_offloaded_bytes = random.choose(&[0, 256, store.min_offloaded_bytes]);
     (store.max_relayed_bytes, store.max_unstaged_bytes) = (store.min_offloaded_bytes, store.min_offloaded_bytes);
     store.min_run_bytes = store.min_run_bytes.min(2 * store.min_offloaded_bytes);
+    store.min_run_ratio = store.min_run_ratio.min(store.min_offloaded_bytes / 256);
     store.job_part_bytes = store.job_part_bytes.min(64 + 4 * store.min_offloaded_bytes);
     store.merge_interval = Duration::from_millis(random.choose(&[20, 50, 100, 100]));
     store.attachment_delay = random.choose(&[Duration::ZERO, store.attachment_delay]);

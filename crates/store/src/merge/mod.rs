@@ -6,6 +6,7 @@ pub(crate) mod delivery;
 pub(crate) mod job;
 pub(crate) mod plan;
 pub(crate) mod poll;
+pub(crate) mod run_threshold;
 mod runs;
 mod staging;
 pub(crate) mod unmerged;

@@ -95,7 +95,7 @@ impl Merges {
     }
 }
 
-/// From `min_run_bytes` on, a worker thread turns most of `rows` into a run.
+/// If the shard's `RunThreshold` is exceeded, a worker thread turns most of `rows` into a run.
 async fn stage_rows(
     shards: Rc<Shards>,
     leader: Rc<Leader>,
@@ -105,7 +105,9 @@ async fn stage_rows(
 ) -> Result<StagingTotals, StoreError> {
     let (application, start) = (shards.get_application(), leader.runtime.get_monotonic_time());
     let (filter, mut run) = (application.get_observed_key_filter(leader.shard), Bytes::new());
-    if let Some(is_observed) = filter.filter(|_| rows.get_byte_count() > shards.options.min_run_bytes) {
+    let is_run =
+        shards.get_replica(leader.shard).borrow_mut().run_threshold.add_step(rows.get_byte_count(), &shards.options);
+    if let Some(is_observed) = filter.filter(|_| is_run) {
         let history_tags = application.get_history_tags();
         leader.update_job(id, |state| state.staging.progress_time = Duration::MAX)?;
         pool.thread_count = 1;

@@ -343,3 +343,49 @@ fn rows_without_history_are_copied_to_timestamp_zero_once() {
     engine.set_full(true);
     [SHARD, ShardId(2)].into_iter().for_each(|shard| copy_rows_to_history(&*engine, shard, tags, 4096).unwrap());
 }
+
+/// Each step is one second and one checkpoint. It creates entries, deletes those of the step before, and changes every header. The
+/// headers of a step also get deltas with the timestamp of the step before, so adjacent runs overlap in time.
+#[test]
+fn sliding_retention_rewrites_each_history_row_rarely() {
+    const STEP_COUNT: u64 = 150;
+    const RETAINED_STEP_COUNT: u64 = 40;
+    const ROWS_PER_STEP: u64 = 1500;
+    let get_header_key = |index: u64| [&[0x10][..], &index.to_be_bytes(), &[0]].concat();
+    let get_entry_key = |step: u64, index: u64| [&[0x10][..], &index.to_be_bytes(), &[1], &step.to_be_bytes()].concat();
+    let node = Node::open(SimulatedDisk::new(0));
+    let (table, disk) = (&node.table, node.disk.to_shared());
+    let (mut file_sizes, mut max_stored_bytes, mut max_file_count) = (BTreeMap::new(), 0, 0);
+    for step in 1..=STEP_COUNT {
+        let id = WriteId { timestamp: step << 30, ..WriteId::default() };
+        let late_id = WriteId { timestamp: (step - 1) << 30, writer: 1, ..id };
+        for index in 0..ROWS_PER_STEP {
+            let (header_key, entry_key) = (get_header_key(index), get_entry_key(step, index));
+            table.add_delta(&header_key, 1u64.to_be_bytes());
+            table.record_history(&header_key, WriteKind::Delta, &1u64.to_be_bytes(), id);
+            table.insert(&entry_key, step.to_be_bytes());
+            table.record_history(&entry_key, WriteKind::Insert, &step.to_be_bytes(), id);
+            if step > 1 {
+                table.record_history(&header_key, WriteKind::Delta, &0u64.to_be_bytes(), late_id);
+                table.delete(get_entry_key(step - 1, index));
+                table.record_history(&get_entry_key(step - 1, index), WriteKind::Delete, &[], id);
+            }
+        }
+        let oldest_step = step.saturating_sub(RETAINED_STEP_COUNT).max(1);
+        table.store_retention(&Retention::new(late_id.timestamp, [oldest_step << 30..=u64::MAX]));
+        node.write_checkpoint();
+
+        let rows = scan_as_of(table, KeyRange::with_prefix(&get_header_key(step)[..9]), oldest_step << 30, 100);
+        let entry = (get_entry_key(oldest_step, step).into(), oldest_step.to_be_bytes().to_vec().into());
+        assert_eq!(rows, [(get_header_key(step).into(), encode_counter(oldest_step)), entry], "step={step}");
+        let names = disk.list_files().unwrap();
+        let sizes = Vec::from_iter(names.iter().map(|name| disk.open_file(name).unwrap().get_length().unwrap()));
+        (max_stored_bytes, max_file_count) =
+            (max_stored_bytes.max(sizes.iter().sum()), max_file_count.max(names.len()));
+        file_sizes.extend(names.into_iter().zip(sizes));
+    }
+    let (written_bytes, row_count) = (file_sizes.values().sum::<u64>(), node.count_history_rows() as u64);
+    let counts = format!("{written_bytes} bytes written, {max_stored_bytes} stored in {max_file_count} files");
+    assert!(written_bytes < 130_000_000 && max_stored_bytes < 12_000_000 && max_file_count < 32, "{counts}");
+    assert!(row_count < 2 * RETAINED_STEP_COUNT * 4 * ROWS_PER_STEP, "{row_count} history rows remain");
+}

@@ -13,7 +13,7 @@ use bytes::Bytes;
 
 use super::key::set_kind;
 use super::read::evaluate_writes;
-use super::statistics::HistoryStatistics;
+use super::statistics::{HistoryStatistics, find_least_timestamp};
 use super::{HistoryKey, Retention, WriteKind};
 use crate::lsm::StoredRow;
 use crate::{Change, DeltaCombiner};
@@ -37,7 +37,8 @@ pub(crate) struct HistoryFilter {
     combiner: DeltaCombiner,
     /// The input has every write with one of these timestamps.
     closed_timestamps: RangeInclusive<u64>,
-    has_other_runs: bool,
+    /// The input has every write with a lower timestamp.
+    complete_end: u64,
     statistics: HistoryStatistics,
     /// The keys and values of the writes to one row. It starts with their common [`HistoryKey::prefix`].
     buffer: Vec<u8>,
@@ -58,14 +59,14 @@ impl HistoryFilter {
         older_runs: &[&HistoryStatistics],
     ) -> Self {
         let start = older_runs.iter().filter_map(|run| Some(run.timestamp_bounds?.1 + 1)).max().unwrap_or(0);
-        let ends = newer_runs.iter().filter_map(|run| Some(run.timestamp_bounds?.0.checked_sub(1)));
+        let newer_start = find_least_timestamp(newer_runs.iter().copied());
         // The default horizon of 0 promises nothing.
-        let end = ends.fold(Some(retention.get_horizon()).filter(|&horizon| horizon > 0), Option::min);
+        let end = newer_start.checked_sub(1).min(Some(retention.get_horizon()).filter(|&horizon| horizon > 0));
         Self {
             retention,
             combiner,
             closed_timestamps: end.map_or(RangeInclusive::new(1, 0), |end| start..=end),
-            has_other_runs: !newer_runs.is_empty() || !older_runs.is_empty(),
+            complete_end: if older_runs.is_empty() { newer_start } else { 0 },
             statistics: HistoryStatistics::default(),
             buffer: Vec::new(),
             prefix_length: 0,
@@ -134,7 +135,10 @@ impl HistoryFilter {
         if start == last_index && !was_absent {
             return Ok(());
         }
-        self.fold_deltas(last_index)?;
+        // The last deltas of a busy row overlap a newer run in every merge, and must not keep the earlier ones from being folded.
+        let is_final =
+            |write: &BufferedWrite| write.kind != WriteKind::Delta || self.closed_timestamps.contains(&write.timestamp);
+        self.fold_deltas(start + self.output[start..].iter().rposition(is_final).unwrap_or(0))?;
         let mut end = start + find_base(&self.output[start..]).unwrap_or(0);
         if self.output[end].kind == WriteKind::Delete && was_absent {
             end += 1;
@@ -184,8 +188,9 @@ impl HistoryFilter {
         let Some(before) = timestamp.checked_sub(1).filter(|_| kind != WriteKind::Insert) else { return };
         let latest = self.retention.find_latest(before);
         let is_previous_visible = self.output.last().is_some_and(|previous| latest >= Some(previous.timestamp));
-        // A merge of all runs must count no garbage, or it would be repeated for ever.
-        if let Some(retaining) = if is_previous_visible || !self.has_other_runs { latest } else { Some(before) } {
+        // A merge of the oldest runs must count no garbage that precedes all newer runs, or it would be repeated for ever.
+        let is_exact = is_previous_visible || timestamp < self.complete_end;
+        if let Some(retaining) = if is_exact { latest } else { Some(before) } {
             self.statistics.add_retained_rows(retaining, 1 + u64::from(kind == WriteKind::Delete));
         }
     }

@@ -42,8 +42,14 @@ impl HistoryStatistics {
         Self { timestamp_bounds: self.timestamp_bounds, buckets: std::mem::take(&mut self.buckets) }
     }
 
-    pub fn estimate_garbage_row_count(&self, retention: &Retention) -> u64 {
+    /// Estimates the rows that `retention` does not need, as the last timestamp that needed them and their number.
+    pub fn iter_garbage(&self, retention: &Retention) -> impl Iterator<Item = (u64, u64)> {
         let buckets = self.buckets.values().filter(|bucket| !retention.contains(bucket.timestamp));
-        buckets.map(|bucket| bucket.row_count).sum()
+        buckets.map(|bucket| (bucket.timestamp, bucket.row_count))
     }
+}
+
+/// `u64::MAX` if `runs` have no rows.
+pub(crate) fn find_least_timestamp<'a>(runs: impl Iterator<Item = &'a HistoryStatistics>) -> u64 {
+    runs.filter_map(|run| Some(run.timestamp_bounds?.0)).min().unwrap_or(u64::MAX)
 }

@@ -161,7 +161,7 @@ pub(super) struct DirectoryHistory {
 pub(crate) struct History {
     pub(super) files: BTreeMap<Inode, FileHistory>,
     pub(super) directories: BTreeMap<Inode, DirectoryHistory>,
-    entries: BTreeMap<Location, BTreeSet<Inode>>,
+    pub(super) entries: BTreeMap<Location, BTreeSet<Inode>>,
 }
 
 impl History {

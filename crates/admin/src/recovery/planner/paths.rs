@@ -81,6 +81,19 @@ impl History {
     }
 }
 
+/// The links of a file have the names that it has claimed. These are its `paths` with the names of those of its `entry_locations`
+/// that it has got in a name clash.
+fn list_suffixed_paths(paths: &[PathInterval], entry_locations: &[&Location]) -> Vec<PathInterval> {
+    let is_unclaimed = |location: &&&Location| paths.iter().all(|path| path.components.last() != Some(**location));
+    let find_path = |&location: &&Location| {
+        let path =
+            paths.iter().find(|path| path.components.last().is_some_and(|last| last.parent == location.parent))?;
+        let components = [&path.components[..path.components.len() - 1], std::slice::from_ref(location)].concat();
+        Some(PathInterval { components, ..*path })
+    };
+    entry_locations.iter().filter(is_unclaimed).filter_map(find_path).collect()
+}
+
 /// A file that has left a path.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) struct Occupant {
@@ -97,9 +110,14 @@ pub(crate) struct PathIndex(BTreeMap<(Inode, Bytes), Vec<Occupant>>);
 impl PathIndex {
     pub fn new(history: &History) -> Self {
         let mut occupants = BTreeMap::<_, Vec<_>>::new();
+        let mut entry_locations = BTreeMap::<Inode, Vec<&Location>>::new();
+        for (location, inodes) in &history.entries {
+            inodes.iter().for_each(|&inode| entry_locations.entry(inode).or_default().push(location));
+        }
         for inode in history.list_files() {
             let paths = history.list_paths([inode]);
-            for path in paths.iter().filter(|path| path.until != PRESENT) {
+            let suffixed_paths = list_suffixed_paths(&paths, entry_locations.get(&inode).map_or(&[], Vec::as_slice));
+            for path in paths.iter().chain(&suffixed_paths).filter(|path| path.until != PRESENT) {
                 for key in path.list_relative_paths().take(path.ended_index + 1) {
                     occupants.entry(key).or_default().push(Occupant {
                         until: path.until,

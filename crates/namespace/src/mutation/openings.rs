@@ -1,5 +1,7 @@
 //! Publishes the restrictions that the [`Opening`] rows of a shard require, and deletes those rows.
 
+use std::cell::Cell;
+
 use pandofs_crdt::{FileChange, FileUpdate, Plan, Restrictions, Timestamp};
 use pandofs_storage::ScanLimit;
 use pandofs_store::{Row, SiteSnapshot, StoreError, Write, WriteBatch};
@@ -52,11 +54,14 @@ impl NamespaceService {
             let Some(RowKey::Opening { directory, timestamp }) = RowKey::decode(key) else { continue };
             let files = search.find_raced_files(directory, decode_stored::<Opening>(value)).await;
             for file in files.map_err(|_| StoreError::Aborted)? {
-                let result =
-                    self.run_internal_mutation(shard, |mutation| mutation.restrict_raced_file(&file, timestamp)).await;
-                // The restriction is an operation of the file's shard, which `sync` can have asked already.
-                self.state.get_union_checks(shard).last_timestamp.set(self.store.router.clock.generate_timestamp());
-                result?;
+                let restricted_at = Cell::new(0);
+                let restrict = |mutation: &mut Mutation| {
+                    let is_restricted = mutation.restrict_raced_file(&file, timestamp)?;
+                    restricted_at.set(if is_restricted { mutation.transaction.get_timestamp() } else { 0 });
+                    Ok(())
+                };
+                self.run_internal_mutation(shard, restrict).await?;
+                self.state.get_union_checks(shard).last_foreign_operation.update(|last| last.max(restricted_at.get()));
             }
         }
         Ok(())
@@ -64,14 +69,15 @@ impl NamespaceService {
 }
 
 impl Mutation<'_, '_> {
-    fn restrict_raced_file(&mut self, file: &RacedFile, opened_at: Timestamp) -> CallResult<()> {
+    /// Returns whether the file has needed a restriction.
+    fn restrict_raced_file(&mut self, file: &RacedFile, opened_at: Timestamp) -> CallResult<bool> {
         let (inode, home) = (file.inode, self.state.shards.get_home_shard(file.inode));
-        let Some(record) = load_record(inode, &mut (&mut *self.transaction, home))? else { return Ok(()) };
-        let Some(scope) = file.barriers.find_required_scope(record.get_marked_ownership()) else { return Ok(()) };
+        let Some(record) = load_record(inode, &mut (&mut *self.transaction, home))? else { return Ok(false) };
+        let Some(scope) = file.barriers.find_required_scope(record.get_marked_ownership()) else { return Ok(false) };
         let (mut plan, mut restrictions) = (Plan::default(), Restrictions::default());
         restrictions.add_restriction(scope, &[file.cause, opened_at]);
         plan.files.push(FileUpdate { inode, before: Some(record.clone()), after: record });
         append_file_change(&mut plan, inode, self.create_first_stamp(), |_| FileChange::Restrict(restrictions));
-        Ok(self.apply_plan(&plan)?)
+        Ok(self.apply_plan(&plan).map(|()| true)?)
     }
 }

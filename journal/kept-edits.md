@@ -20,7 +20,7 @@ Only the chosen one was built, so the verdicts are arguments.
 A job is a session, because that is what a shell, its pipelines and a service share, and `getsid` needs no permission.
 
 The error of a `close` does not count as reported, because the mount cannot tell whether the caller looks at it. That of a `write` or an `fsync` does,
-unless its caller has been killed.
+unless its caller has been killed. An overwrite whose `close` call has failed [becomes a conflict copy](bugs/open-files/failed-overwrite-is-saved-late.md).
 
 ## What remains
 

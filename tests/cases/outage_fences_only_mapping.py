@@ -34,8 +34,9 @@ def check_mapping(work_directory: Path) -> Result:
     mapping[:5] = b"store"
     names = list(cluster.get_node_pids())
     cluster.kill_nodes(names)
-    time.sleep(OUTAGE_SECONDS)
+    # A mount accepts no write once its delegation can have ended.
     os.pwrite(descriptor, b"write", 5)
+    time.sleep(OUTAGE_SECONDS)
     with ThreadPoolExecutor() as executor:
         save = executor.submit(retry_save, other_descriptor)
         for name in names:

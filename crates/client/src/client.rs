@@ -156,7 +156,10 @@ impl Client {
         let is_removal =
             matches!(call, Call::Unlink { .. } | Call::UnlinkUnchanged { .. } | Call::RemoveDirectory { .. });
         let uid = self.credentials.uid;
-        let barrier = if is_removal { Barrier::for_removal(uid) } else { Barrier::for_change(Some(uid)) };
+        let barrier = match is_removal {
+            true => Barrier::for_removal(uid),
+            false => Barrier::for_change(Some(uid)).with_named_inode(self.find_named_inode(&call, timeout).await?),
+        };
         self.wait_for_barrier(barrier).await.map_err(|error| match error {
             // The change itself has not been sent.
             Error::OutcomeUnknown { shard } => Error::Unavailable { shard },

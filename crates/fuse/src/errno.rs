@@ -49,7 +49,7 @@ impl From<VfsError> for Failure {
             VfsError::UnknownHandle => Errno::EBADF,
             VfsError::OutdatedNode => Errno::ESTALE,
             VfsError::RefusedReadAhead => return Errno::EIO.into(),
-            VfsError::AmbiguousWrite => Errno::EINTR,
+            VfsError::AmbiguousWrite | VfsError::AmbiguousTruncation => Errno::EINTR,
             VfsError::NoSuchOffset => Errno::ENXIO,
             VfsError::RetiredNode | VfsError::StaleSize | VfsError::ZeroedWrite | VfsError::UncertainStores => {
                 Errno::EIO

@@ -92,6 +92,10 @@ impl SystemCall {
         self.kind == CallKind::Rename || !cfg!(target_arch = "x86_64")
     }
 
+    pub fn is_close(&self) -> bool {
+        self.kind == CallKind::Close
+    }
+
     pub fn is_ftruncate(&self) -> bool {
         self.kind == CallKind::Ftruncate
     }

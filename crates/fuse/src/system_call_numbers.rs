@@ -6,6 +6,7 @@ pub(crate) enum CallKind {
     AccessAt,
     AddWatch,
     Chown,
+    Close,
     Creat,
     Ftruncate,
     /// With pointers of 64 bits.
@@ -50,6 +51,7 @@ impl CallKind {
             #[cfg(target_arch = "x86_64")]
             libc::SYS_rename | libc::SYS_renameat | libc::SYS_renameat2 => Self::Rename,
             libc::SYS_connect | libc::SYS_sendto | libc::SYS_sendmsg | libc::SYS_sendmmsg => Self::Send,
+            libc::SYS_close => Self::Close,
             libc::SYS_ftruncate => Self::Ftruncate,
             libc::SYS_read => Self::Read { is_vectored: false, has_offset: false },
             libc::SYS_pread64 => Self::Read { is_vectored: false, has_offset: true },
@@ -70,6 +72,7 @@ impl CallKind {
             (false, 307 | 439) => Self::AccessAt,
             (false, 292) => Self::AddWatch,
             (false, 16 | 95 | 182 | 198 | 207 | 212 | 298) => Self::Chown,
+            (false, 6) => Self::Close,
             (false, 8) => Self::Creat,
             (false, 93 | 194) => Self::Ftruncate,
             (false, 5) => Self::Open,
@@ -94,6 +97,7 @@ impl CallKind {
             334 | 439 => Self::AccessAt,
             317 => Self::AddWatch,
             16 | 95 | 182 | 198 | 207 | 212 | 325 => Self::Chown,
+            6 => Self::Close,
             8 => Self::Creat,
             93 | 194 => Self::Ftruncate,
             5 => Self::Open,

@@ -23,6 +23,8 @@ pub enum Error {
     UncertainStores,
     #[error("the write can be an append at a size that another mount has changed, and would miss the end; repeat it")]
     AmbiguousWrite,
+    #[error("the truncation can be the kernel's own after a failed write, and would undo other writes; repeat it")]
+    AmbiguousTruncation,
     /// The kernel does not report it, and asks again for the pages that it needs.
     #[error("the read-ahead keeps pages locked for which another call waits")]
     RefusedReadAhead,

@@ -8,5 +8,5 @@ Found by a model tester.
   a trace showed the size fall between a grant and the next write.
 - **Fix.** A truncation has no effect if it follows a failed write of its thread, is to a size that the kernel can have had, and the thread is not
   known to be in `ftruncate`.
-- **Cost.** Such an `ftruncate` by a thread that the mount may not trace is ignored too.
+- **Cost.** Such an `ftruncate` by a thread that the mount may not trace [fails once](rollback-of-failed-write-is-ignored.md).
 - **Test.** `tests/cases/uring_append_overwrites_append_of_own_mount.py`.

@@ -10,7 +10,7 @@ use tokio::sync::oneshot;
 
 use super::acquisition::Caller;
 use super::buffer::{Activity, Buffer};
-use super::state::{HandleId, Linkage};
+use super::state::{HandleEvent, HandleId, Linkage};
 use super::{Barrier, File};
 use crate::{Client, Error, LockOwner};
 
@@ -38,11 +38,18 @@ impl File {
     pub async fn close_descriptor(&self, owner: LockOwner) -> Result<(), Error> {
         let caller = self.get_caller();
         let _activity = self.is_writable().then(|| self.buffer.start_activity(Activity::Close));
+        self.record_event(HandleEvent::StartedClose);
         // A read-only handle neither waits for the edits of other handles nor reports their errors.
         let save = async { if self.is_writable() { self.save_edits(&caller, true).await } else { Ok(()) } };
         let (released, saved) = self.client.run_in_turn(self.release_owner(owner), save).await;
         self.buffer.prepare_restoration().await;
         released.and(saved)
+    }
+
+    /// Call if the error of [`Self::close_descriptor`] is the result of a `close` call of the program. If that was the last use of
+    /// the file, edits that would replace saved bytes after an outage become a conflict copy.
+    pub fn record_close_error(&self) {
+        self.record_event(HandleEvent::ReportedCloseError);
     }
 
     /// Like [`Self::close`], for a handle that is shared. It must not be used for further edits or locks.
@@ -68,6 +75,13 @@ impl File {
         }
         let (buffer, id, caller, is_writable) = (self.buffer.clone(), self.id, self.get_caller(), self.is_writable());
         buffer.get_table().record_handle_release(id);
+        if !self.has_locks() && buffer.has_failed_overwrite(id) {
+            let jobs = buffer.list_uninformed_jobs();
+            buffer.lock_state().mark_unguarded_edits(&jobs);
+            buffer.remove_handle(id);
+            buffer.reject_unguarded_edits();
+            return None;
+        }
         if !self.has_locks() && !(is_writable && (self.has_unsaved_edits() || self.is_fenced())) {
             buffer.remove_handle(id);
             return None;

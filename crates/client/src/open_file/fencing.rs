@@ -48,6 +48,7 @@ impl Buffer {
     /// Discards the edits, and fails the existing handles with `error` from now on. New ones get another buffer.
     pub fn fence_handles(self: &Rc<Self>, error: Error) {
         self.record_dropped_edits(self.list_uninformed_jobs(), error);
+        self.reject_dependent_edits();
         self.fence_buffer(error);
     }
 
@@ -66,11 +67,11 @@ impl Buffer {
 
     /// Like [`Self::fence_handles`], but the content becomes a conflict copy. No commit may be running.
     pub fn fence_and_save_copy(self: &Rc<Self>) {
-        let jobs = self.list_uninformed_jobs();
+        let (jobs, has_kept_edits) = (self.list_uninformed_jobs(), self.has_kept_edits());
         let Some(batch) = self.start_commit() else { return };
         let (buffer, registration) = (self.clone(), self.get_locks().get_registration());
         self.is_committing.set(true);
-        // The edits count as dropped until the copy is saved.
+        // The edits count as dropped until the copy is saved. Kept edits have no handle that fails, so they remain so.
         self.record_dropped_edits(jobs, Error::Fenced);
         self.fence_buffer(Error::Fenced);
         self.client.get_router().spawn_cleanup(async move {
@@ -82,6 +83,7 @@ impl Buffer {
             };
             if !has_lost_locks {
                 match buffer.save_conflict_copy(&batch).await {
+                    Ok(()) if has_kept_edits => {}
                     Ok(()) => buffer.get_table().unreported_drops.borrow_mut().retain(|&(_, id), _| id != buffer.id),
                     Err(error) => tracing::warn!(inode = ?buffer.get_inode(), %error, "the conflict copy of a fenced file was not saved"),
                 }

@@ -3,14 +3,26 @@
 //! Nobody sees the error of an exit, a `munmap` or a shell's redirection. So edits are *kept*, with their delegation, and the
 //! write order treats them like any others. They are dropped only if their handles have reported an error, if the file is
 //! removed or fenced, or if they cannot be saved and block another client. An *unreported* drop fails the next change of each
-//! job that has made them.
+//! job that has made them, and the later edits of those jobs become conflict copies.
 
 use std::rc::Rc;
+use std::time::Duration;
+
+use pandofs_protocol::Call;
 
 use super::buffer::{Activity, Buffer};
 use super::jobs::Jobs;
-use super::state::Linkage;
-use crate::{Client, Error};
+use super::state::{EditBatch, HandleId, Linkage};
+use crate::error::expect_reply;
+use crate::{Client, Error, FileKind, Inode};
+
+/// The source of a rename or a link. Its new name must not precede its kept edits, whichever job has made them.
+#[derive(Clone, Copy)]
+pub(crate) enum NamedInode {
+    File(Inode),
+    /// It can contain any file.
+    Directory,
+}
 
 impl Buffer {
     pub fn has_kept_edits(&self) -> bool {
@@ -33,8 +45,37 @@ impl Buffer {
     pub fn discard_blocking_edits(self: &Rc<Self>, error: Error) {
         if self.has_kept_edits() && !error.is_transient() {
             self.record_dropped_edits(self.list_uninformed_jobs(), error);
+            self.reject_dependent_edits();
             self.start_discard();
         }
+    }
+
+    /// Call before kept edits are dropped. The later edits of their jobs must not become versions without them.
+    pub fn reject_dependent_edits(&self) {
+        let first_number = self.lock_state().iter_batches().next().map(|batch| batch.first_number);
+        let Some(first_number) = first_number.filter(|_| self.has_kept_edits()) else { return };
+        let jobs = self.list_uninformed_jobs();
+        for buffer in self.get_table().list_all_buffers().iter().filter(|buffer| buffer.id != self.id) {
+            let is_later = buffer.lock_state().iter_batches().any(|batch| batch.last_number > first_number);
+            if is_later {
+                buffer.lock_state().mark_unguarded_edits(&jobs);
+                buffer.reject_unguarded_edits();
+            }
+        }
+    }
+
+    /// Whether the edits of the last handle `id` would replace saved bytes after an outage, although its `close` has told the
+    /// program that they are not saved. Others can rely on those bytes by then.
+    pub fn has_failed_overwrite(&self, id: HandleId) -> bool {
+        let state = self.lock_state();
+        let is_reported = |batch: &EditBatch| !batch.has_stores && batch.uninformed_handles.iter().eq([&id]);
+        let is_failed = state.handles.has_only_failed_handle(id)
+            && state.is_savable()
+            && state.iter_batches().all(is_reported)
+            && state.find_error_since(0).is_some_and(Error::is_transient);
+        let base_size = state.get_base().size;
+        drop(state);
+        is_failed && base_size > 0 && !self.editor.has_only_appends()
     }
 
     /// The jobs that take savable edits of this buffer for accepted.
@@ -74,6 +115,24 @@ impl Buffer {
 }
 
 impl Client {
+    /// The inode that `call` renames or links. A rename gives `None` while no file has kept edits.
+    pub(crate) async fn find_named_inode(&self, call: &Call, timeout: Duration) -> Result<Option<NamedInode>, Error> {
+        let table = &self.shared.open_files;
+        let has_kept_edits = || {
+            let buffers = table.list_members(&table.dirty_ids, |buffer| buffer.lock_state().is_dirty());
+            buffers.iter().any(|buffer| buffer.has_kept_edits())
+        };
+        let lookup = match call {
+            Call::Link { inode, .. } => return Ok(Some(NamedInode::File(*inode))),
+            Call::Rename(rename) if has_kept_edits() => {
+                Call::Lookup { parent: rename.source_parent, name: rename.source_name.clone() }
+            }
+            _ => return Ok(None),
+        };
+        let entry = expect_reply!(Box::pin(self.send_query(lookup, timeout)).await?, Entry)?;
+        Ok(Some(if entry.kind == FileKind::Directory { NamedInode::Directory } else { NamedInode::File(entry.inode) }))
+    }
+
     /// Call before each change. It fails while the job has the handle of a lost lock, and once after an unreported drop.
     pub(crate) fn check_job(&self) -> Result<(), Error> {
         let (table, drop_result) = (&self.shared.open_files, self.report_dropped_edits());

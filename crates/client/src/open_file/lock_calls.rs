@@ -15,7 +15,7 @@ use super::acquisition::Caller;
 use super::buffer::{Activity, Buffer};
 use super::lock_set::LockSet;
 use super::lock_table::LockGroup;
-use super::state::TRUSTED_LEASE;
+use super::state::{HandleId, TRUSTED_LEASE};
 use super::{Barrier, Level};
 use crate::error::expect_reply;
 use crate::rpc::connection::PendingCall;
@@ -78,19 +78,44 @@ impl Buffer {
         self.client.get_runtime().spawn(self.client.clone().renew_locks(Rc::downgrade(&group), registration));
     }
 
+    /// Call before `handle` releases or downgrades locks. `is_exclusive` tells whether one of them is exclusive.
+    ///
     /// Edits that were made under a lock must not be committed after its release, so they are saved now or never. The release
-    /// also tells the next holder that the edits of other files are saved.
-    pub async fn commit_or_fence(self: &Rc<Self>, client: &Client) -> Result<(), Error> {
+    /// also tells the next holder that the edits of other files are saved, but their error fences nothing.
+    pub async fn commit_or_fence(
+        self: &Rc<Self>,
+        client: &Client,
+        handle: HandleId,
+        is_exclusive: bool,
+    ) -> Result<(), Error> {
         let group = self.get_locks();
+        let is_self_granted = group.has_unstored_locks();
+        if is_self_granted && is_exclusive {
+            let mut jobs = self.lock_state().handles.list_jobs(handle);
+            jobs.insert(client.find_job());
+            client.collect_job_stores(&jobs, &group.list_buffers()).await;
+        }
+        // Without a commit, nothing becomes visible that could depend on the stores of other jobs.
+        let collects_stores = || !is_self_granted || client.has_dirty_files();
+        let had_edits = self.lock_state().is_dirty();
+        let is_writer =
+            is_exclusive || self.lock_state().iter_batches().any(|batch| batch.uninformed_handles.contains(&handle));
         let commit = async || {
             for buffer in group.list_buffers() {
                 buffer.save_edits(client, true).await?;
             }
-            client.wait_for_barrier(Barrier::for_change(Some(client.credentials.uid))).await
+            let barrier = Barrier::for_change(Some(client.credentials.uid)).with_stores(collects_stores());
+            client.wait_for_barrier(barrier).await
         };
-        let had_edits = self.lock_state().is_dirty();
-        self.repeat_through_outage(commit).await.inspect_err(|_| group.fence_buffers())?;
-        if had_edits { self.check_not_fenced() } else { Ok(()) }
+        let result = self.repeat_through_outage(commit).await;
+        if is_writer && result.is_err() && group.list_buffers().iter().any(|buffer| buffer.is_savable()) {
+            group.fence_buffers();
+        }
+        match result {
+            Err(error) if is_writer || error.is_outage() => Err(error),
+            _ if had_edits => self.check_not_fenced(),
+            _ => Ok(()),
+        }
     }
 
     /// Repeats `send` until it has an outcome. If it gets none, the locks are left to expire: unlike a release, the eviction of

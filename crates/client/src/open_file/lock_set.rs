@@ -14,7 +14,12 @@ impl LockSet {
 
     /// Whether `lock` would turn an exclusive range of its owner into a shared one.
     pub fn is_downgraded_by(&self, lock: &FileLock) -> bool {
-        !lock.is_exclusive && self.0.iter().any(|held| held.owner == lock.owner && held.excludes(lock))
+        !lock.is_exclusive && self.has_exclusive_lock(lock.owner, lock.range)
+    }
+
+    /// Whether `owner` holds any byte of `range` exclusively.
+    pub fn has_exclusive_lock(&self, owner: LockOwner, range: LockRange) -> bool {
+        self.0.iter().any(|held| held.owner == owner && held.is_exclusive && held.range.overlaps(range))
     }
 
     pub fn has_owner(&self, owner: LockOwner) -> bool {

@@ -226,8 +226,9 @@ impl File {
         let (buffer, client, (sender, receiver)) = (self.buffer.clone(), self.get_caller().client, oneshot::channel());
         let (runtime, shard, id) = (client.get_runtime().clone(), client.get_home_shard(buffer.get_inode()), self.id);
         self.start_change(async move |group| {
-            let saved = buffer.commit_or_fence(&client).await;
-            let ranges = list_ranges(group);
+            let (ranges, held) = (list_ranges(group), group.get_held_locks());
+            let is_exclusive = ranges.iter().any(|&(owner, range)| held.has_exclusive_lock(owner, range));
+            let saved = buffer.commit_or_fence(&client, id, is_exclusive).await;
             ranges.iter().for_each(|&(owner, range)| group.remove_from_handles(owner, range));
             if !group.has_handle_locks(id) {
                 buffer.get_table().locking_handles.borrow_mut().remove(&id);
@@ -292,7 +293,7 @@ impl Buffer {
             return Err(Error::Locked);
         }
         if held.is_downgraded_by(&lock) {
-            self.commit_or_fence(&caller.client).await?;
+            self.commit_or_fence(&caller.client, handle, true).await?;
         }
         self.check_not_fenced()?;
         self.regain_lock_authority(caller).await;

@@ -39,7 +39,9 @@ impl File {
             let _fill = buffer.start_activity(Activity::Fill(level));
             let _waiter = match buffer.wait_for_level(&caller, level).await {
                 // A failed page fault would kill a process whose stores the holder can still save.
-                Err(error) if error.is_outage() && level == Level::Map && self.get_level() == level => {
+                Err(error)
+                    if error.is_outage() && self.is_writable() && level == Level::Map && self.get_level() == level =>
+                {
                     self.client.get_runtime().sleep(self.client.get_timeouts().retry_delay).await;
                     continue;
                 }

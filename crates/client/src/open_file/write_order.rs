@@ -15,6 +15,8 @@ use pandofs_protocol::Disposition;
 use pandofs_protocol::limits::MAX_GROUP_COMMIT_COUNT;
 
 use super::buffer::{Activity, ActivityGuard, Buffer};
+use super::jobs::Jobs;
+use super::kept_edits::NamedInode;
 use super::state::Level;
 use crate::{Client, Error, ThreadId};
 
@@ -30,6 +32,8 @@ pub(crate) struct Barrier {
     /// Not set for an edit, for which the kernel can have locked pages.
     collects_stores: bool,
     covers_all_sessions: bool,
+    /// What the change renames or links.
+    named_inode: Option<NamedInode>,
 }
 
 enum Goal {
@@ -45,7 +49,7 @@ enum Goal {
 
 impl Barrier {
     fn new(goal: Goal) -> Self {
-        Self { goal, collects_stores: true, covers_all_sessions: false }
+        Self { goal, collects_stores: true, covers_all_sessions: false, named_inode: None }
     }
 
     pub(crate) fn for_change(uid: Option<u32>) -> Self {
@@ -73,6 +77,20 @@ impl Barrier {
         Self { covers_all_sessions: true, ..self }
     }
 
+    pub(crate) fn with_named_inode(self, named_inode: Option<NamedInode>) -> Self {
+        Self { named_inode, ..self }
+    }
+
+    /// Whether a change by `uid` can give a new path to the kept edits of `file`.
+    fn publishes_kept_edits(&self, file: &DirtyFile, uid: u32) -> bool {
+        let is_named = match self.named_inode {
+            None => false,
+            Some(NamedInode::File(inode)) => file.buffer.get_inode() == inode,
+            Some(NamedInode::Directory) => file.delays_user(uid),
+        };
+        is_named && file.buffer.has_kept_edits()
+    }
+
     fn get_target(&self) -> Option<&Rc<Buffer>> {
         match &self.goal {
             Goal::Save(buffer) | Goal::Recall(buffer, _) => Some(buffer),
@@ -94,7 +112,13 @@ impl Barrier {
         }
         let is_recalled = |file| matches!(self.goal, Goal::Recall(..)) && self.is_target(file);
         let is_required = |file: &&DirtyFile| match self.goal {
-            Goal::Change(uid) => file.first_number <= last_number && uid.is_some_and(|uid| file.delays_change(uid)),
+            Goal::Change(None) => false,
+            Goal::Change(Some(uid)) => {
+                let is_needed_by = |other: &DirtyFile| other.buffer.id == file.buffer.id || file.blocks(other);
+                file.first_number <= last_number
+                    && (file.delays_change(uid)
+                        || files.iter().any(|other| self.publishes_kept_edits(other, uid) && is_needed_by(other)))
+            }
             Goal::Removal(uid) => {
                 file.first_number <= last_number
                     && file.error.is_some_and(Error::is_transient)
@@ -363,6 +387,25 @@ impl Client {
                 buffer.wait_until(|| !buffer.has_activity(is_edit)).await;
             }
         }
+    }
+
+    pub(super) fn has_dirty_files(&self) -> bool {
+        let table = &self.shared.open_files;
+        table
+            .list_members(&table.dirty_ids, |buffer| buffer.lock_state().is_dirty())
+            .iter()
+            .any(|buffer| buffer.is_savable())
+    }
+
+    /// Turns the stores to `locked_buffers`, and to the mappings of `jobs`, into edits.
+    pub(super) async fn collect_job_stores(&self, jobs: &Jobs, locked_buffers: &[Rc<Buffer>]) {
+        self.wait_for_blocked_stores().await;
+        let mut mapped = self.list_mapped_buffers();
+        mapped.retain(|buffer| {
+            locked_buffers.iter().any(|locked| locked.id == buffer.id)
+                || !buffer.lock_state().handles.list_mapping_jobs().is_disjoint(jobs)
+        });
+        join_all(mapped.iter().map(|buffer| buffer.collect_earlier_stores(false))).await;
     }
 
     /// A write to a file without mappings could follow a store that this call misses. So those wait until the result is dropped.

@@ -7,7 +7,8 @@ use pandofs_server::NodeOptions;
 use pandofs_transport::NodeId;
 
 use crate::fixture::{
-    AUSTIN, Fixture, generate_content, open_path, read_whole_file, rename_path, run_test, run_test_with_options,
+    AUSTIN, Fixture, generate_content, list_names, open_path, read_whole_file, rename_path, run_test,
+    run_test_with_options,
 };
 
 /// The time in which a client learns that an outage has ended.
@@ -142,5 +143,59 @@ fn the_error_for_a_killed_caller_discards_no_edit() {
         .await;
         client.create_directory(Inode::ROOT, b"marker", 0o755).await.unwrap();
         assert_eq!(fixture.create_client(AUSTIN).read_file(b"log").await.unwrap(), "line");
+    });
+}
+
+#[test]
+fn edits_are_discarded_only_if_each_of_their_writers_has_had_an_error() {
+    for (informed_count, expected) in [(1, "ABC"), (2, "ABC"), (3, "old")] {
+        run_test(7, async |fixture| {
+            let client = fixture.create_client(AUSTIN);
+            client.write_file(b"f", b"old").await.unwrap();
+            let mut writers = Vec::new();
+            for _ in 0..3 {
+                writers.push(open_path(&client, "f", OpenOptions::WRITE).await);
+            }
+            // The upload of a chunk fails before a commit is sent, so the outcome of each `sync` is known.
+            writers[0].write_at(3, &generate_content(1 << 20)).await.unwrap();
+            for (offset, writer) in (0..).zip(&writers) {
+                writer.write_at(offset, &[b'A' + offset as u8]).await.unwrap();
+            }
+            run_during_outage(&fixture, async {
+                for writer in &writers[..informed_count] {
+                    assert!(writer.sync().await.is_err());
+                }
+                drop(writers);
+                fixture.sleep(Duration::from_secs(60)).await;
+            })
+            .await;
+            client.create_directory(Inode::ROOT, b"marker", 0o755).await.unwrap();
+            let content = fixture.create_client(AUSTIN).read_file(b"f").await.unwrap();
+            assert_eq!(content.slice(..3), expected, "{informed_count} informed writers");
+        });
+    }
+}
+
+#[test]
+fn an_overwrite_becomes_a_conflict_copy_after_the_error_of_its_close() {
+    run_test(8, async |fixture| {
+        let (client, content) = (fixture.create_client(AUSTIN), generate_content(1 << 20));
+        client.write_file(b"f", b"old").await.unwrap();
+        let file = open_path(&client, "f", OpenOptions::WRITE).await;
+        file.write_at(0, &content).await.unwrap();
+        run_during_outage(&fixture, async {
+            assert!(file.close_descriptor(LockOwner::Fcntl(1)).await.is_err());
+            file.record_close_error();
+            drop(file);
+        })
+        .await;
+        fixture.sleep(Duration::from_secs(60)).await;
+        let other = fixture.create_client(AUSTIN);
+        assert_eq!(other.read_file(b"f").await.unwrap(), "old");
+        let names = list_names(&other, Inode::ROOT).await;
+        let copy_name = names.iter().find(|name| name.starts_with("f.conflict")).unwrap();
+        assert!(other.read_file(copy_name.as_bytes()).await.unwrap() == content);
+        assert!(client.create_directory(Inode::ROOT, b"marker", 0o755).await.is_err());
+        client.create_directory(Inode::ROOT, b"marker", 0o755).await.unwrap();
     });
 }

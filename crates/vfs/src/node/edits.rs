@@ -104,8 +104,12 @@ impl Node {
     fn register_edit(&self, thread: u32, write_bytes: u64) -> RunningEdit<'_> {
         // If this part of a `write` fails, the kernel derives its size from the end of the previous one.
         let is_misplaced = write_bytes > 0 && self.get_state().size.may_write_continue();
-        self.state.borrow_mut().last_write =
-            (write_bytes > 0).then_some(LastWrite { thread, end_time: None, is_growth: false });
+        self.state.borrow_mut().last_write = (write_bytes > 0).then_some(LastWrite {
+            thread,
+            end_time: None,
+            is_growth: false,
+            min_rollback_size: None,
+        });
         self.apply_reader_event(ReaderEvent::EditArrived { thread });
         self.apply_size_event(SizeEvent::EditArrived { write_bytes });
         self.apply_page_event(PageEvent::Started(Activity::Edit));

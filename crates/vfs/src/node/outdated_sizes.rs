@@ -44,9 +44,12 @@ impl Node {
         }
     }
 
-    /// A write at `offset` has had its effect, but gets an error, so the kernel does not raise its size.
-    pub fn record_unreported_write(&self, offset: u64) {
-        self.state.borrow_mut().last_write.iter_mut().for_each(|write| write.end_time = None);
+    /// A write at `offset` has had its effect, but gets an error, so the kernel does not raise its size. If it has extended the
+    /// file, a truncation to `min_rollback_size` or more removes no bytes of others.
+    pub fn record_unreported_write(&self, offset: u64, min_rollback_size: u64) {
+        if let Some(write) = &mut self.state.borrow_mut().last_write {
+            (write.end_time, write.min_rollback_size) = (None, write.is_growth.then_some(min_rollback_size));
+        }
         self.outdated_sizes.borrow_mut().insert(offset);
         self.apply_size_event(SizeEvent::Invalidated { is_shorter: false });
         self.start_size_updates();
@@ -57,10 +60,13 @@ impl Node {
     }
 
     /// After an asynchronous or `O_DIRECT` write has failed to extend a file, the kernel truncates the file to its own size. That
-    /// would remove the appends of other mounts. Returns whether a truncation to `size` by `thread` can be of that kind.
+    /// would remove the appends of other mounts. Returns whether a truncation to `size` by `thread` can be of that kind. One
+    /// that only removes bytes of the failed write is right for any caller.
     pub async fn may_undo_failed_write(&self, file: &File, thread: u32, size: u64) -> bool {
         let is_known = || size == file.get_size() || self.outdated_sizes.borrow().contains(&size);
+        let min_rollback_size = self.get_state().last_write.and_then(|write| write.min_rollback_size);
         self.find_unconfirmed_writer() == Some(thread)
+            && !min_rollback_size.is_some_and(|min_size| (min_size..=file.get_size()).contains(&size))
             && (is_known() || self.mount.kernel.read_cached_size(self.id).await == Ok(size) || is_known())
     }
 

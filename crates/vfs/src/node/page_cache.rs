@@ -71,7 +71,7 @@ impl Node {
         }
         match state.last_write.filter(|_| state.size.may_write_continue()) {
             Some(_) if state.pages.has_activity(Activity::Edit) => false,
-            Some(LastWrite { thread, end_time: Some(end_time), is_growth: true }) => {
+            Some(LastWrite { thread, end_time: Some(end_time), is_growth: true, .. }) => {
                 self.is_appender_waiting_for_grant(thread, end_time)
             }
             _ => self.mount.client.has_fill_without_grant() || self.has_stalled_fill(),

@@ -83,21 +83,28 @@ impl Vfs {
         })
     }
 
-    /// Serves a truncation through the handle `id` if it is the kernel's own, after a failed write. That write has had no effect
-    /// to undo. `is_explicit` tells whether the thread is known to be in `ftruncate`, which is slow.
+    /// Serves a truncation through the handle `id` if it is the kernel's own, after a failed write. `is_explicit` tells whether
+    /// the thread is in `ftruncate`, which is slow. If that is unknown, the truncation fails: the kernel ignores the error of its own.
     pub async fn skip_kernel_truncation(
         &self,
         thread: u32,
         id: HandleId,
         size: u64,
-        is_explicit: impl AsyncFnOnce() -> bool,
-    ) -> Option<Attributes> {
-        let handle = self.get_handle(id).ok()?;
-        if !handle.node.may_undo_failed_write(&handle.file, thread, size).await || is_explicit().await {
-            return None;
+        is_explicit: impl AsyncFnOnce() -> Option<bool>,
+    ) -> Result<Option<Attributes>, Error> {
+        let Ok(handle) = self.get_handle(id) else { return Ok(None) };
+        if !handle.node.may_undo_failed_write(&handle.file, thread, size).await {
+            return Ok(None);
+        }
+        let is_explicit = is_explicit().await;
+        if is_explicit == Some(true) {
+            return Ok(None);
         }
         handle.node.skip_truncation();
-        Some(handle.file.get_known_attributes())
+        if is_explicit.is_none() && size != handle.file.get_size() {
+            return Err(Error::AmbiguousTruncation);
+        }
+        Ok(Some(handle.file.get_known_attributes()))
     }
 
     /// Serves an attribute change of any kind of inode. `handle` is that of `ftruncate`.

@@ -65,7 +65,8 @@ impl Vfs {
         handle.node.write_data(&handle.file, caller.thread, request).await?;
         // After a cached write, the kernel asks for that by itself.
         if request.is_synchronous && id.is_direct() {
-            handle.file.sync().await.inspect_err(|_| handle.node.record_unreported_write(request.offset))?;
+            let start = handle.file.get_size().saturating_sub(request.data.len() as u64);
+            handle.file.sync().await.inspect_err(|_| handle.node.record_unreported_write(request.offset, start))?;
         }
         Ok(())
     }
@@ -171,7 +172,7 @@ impl Handle {
     /// Call after a copy or an allocation at `offset`. Their requests have no flags, and the kernel sends no `fsync` after them.
     async fn sync_synchronous_edit(&self, offset: u64) -> Result<(), Error> {
         if self.id.is_synchronous() {
-            self.file.sync().await.inspect_err(|_| self.node.record_unreported_write(offset))?;
+            self.file.sync().await.inspect_err(|_| self.node.record_unreported_write(offset, offset))?;
         }
         Ok(())
     }

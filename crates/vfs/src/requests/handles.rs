@@ -141,6 +141,11 @@ impl Vfs {
         handle.check_stores()
     }
 
+    /// The error of [`Self::flush_file`] is the result of `close`, and not that of an exit or of `dup2`, which nobody gets.
+    pub fn record_close_error(&self, id: HandleId) {
+        self.get_handle(id).iter().for_each(|handle| handle.file.record_close_error());
+    }
+
     /// Serves `close`, which releases the `fcntl` locks of `owner`.
     pub async fn flush_file(&self, thread: u32, id: HandleId, owner: LockOwner) -> Result<(), Error> {
         let handle = self.get_handle(id)?;

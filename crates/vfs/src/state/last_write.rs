@@ -9,4 +9,6 @@ pub struct LastWrite {
     pub end_time: Option<Duration>,
     /// Whether it has extended the file.
     pub is_growth: bool,
+    /// Set if it has had its effect, but gets an error. A truncation to at least this size needs no check of its caller.
+    pub min_rollback_size: Option<u64>,
 }

@@ -42,7 +42,7 @@ pub(crate) struct EditBatch {
     pub uninformed_handles: BTreeSet<HandleId>,
     /// Those that have used a handle that has made an edit.
     pub jobs: BTreeSet<Job>,
-    /// One of `jobs` has lost a lock, so the edits must not become a version of the file.
+    /// The edits must not become a version of the file: one of `jobs` has lost a lock or earlier edits, or their `close` has failed.
     pub is_unguarded: bool,
 }
 

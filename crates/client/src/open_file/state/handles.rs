@@ -58,6 +58,8 @@ pub(crate) enum HandleEvent {
     Edited {
         has_lock: bool,
     },
+    StartedClose,
+    ReportedCloseError,
 }
 
 /// A version that a buffer leaves or moves to.
@@ -84,8 +86,10 @@ struct Handle {
     is_append_only: bool,
     uses_pages: bool,
     is_opening: bool,
-    /// It had no lock at its last edit. Its output can be unfinished, so no lock of another handle moves the buffer.
+    /// It had no lock at its last edit. Its output can be unfinished, so no other handle moves the buffer.
     is_last_edit_unlocked: bool,
+    /// Its last `close` has returned an error to the program, and no edit has followed.
+    has_failed_close: bool,
     /// Set if the handle is *outdated*: the size of the version that it has not read.
     unread_size: Option<u64>,
     /// Set from a move until the next use.
@@ -123,6 +127,7 @@ impl Handles {
             uses_pages: false,
             is_opening: false,
             is_last_edit_unlocked: false,
+            has_failed_close: false,
             unread_size: None,
             former: None,
             jobs: Vec::new(),
@@ -147,7 +152,11 @@ impl Handles {
             HandleEvent::EndedOpeningEdit => handle.is_opening = false,
             HandleEvent::Used => handle.former = None,
             HandleEvent::ReadUnderLock => (handle.unread_size, handle.former) = (None, None),
-            HandleEvent::Edited { has_lock } => (handle.is_last_edit_unlocked, handle.former) = (!has_lock, None),
+            HandleEvent::Edited { has_lock } => {
+                (handle.is_last_edit_unlocked, handle.has_failed_close, handle.former) = (!has_lock, false, None)
+            }
+            HandleEvent::StartedClose => handle.has_failed_close = false,
+            HandleEvent::ReportedCloseError => handle.has_failed_close = true,
         }
     }
 
@@ -212,7 +221,7 @@ impl Handles {
             _ if handle.access == AccessMask::EXECUTE => false,
             _ if !handle.is_writable() || handle.is_append_only => true,
             Mover::Reader => false,
-            Mover::ReadOnlyHandle => !handle.uses_pages,
+            Mover::ReadOnlyHandle => !handle.is_last_edit_unlocked && !handle.uses_pages,
             Mover::FirstLock(locker) => id == locker || !handle.is_last_edit_unlocked,
         })
     }
@@ -241,6 +250,11 @@ impl Handles {
     /// Whether a further edit without a lock would change nothing here.
     pub fn is_plain_writer(&self, id: HandleId) -> bool {
         self.handles.get(&id).is_some_and(|handle| handle.is_last_edit_unlocked && !handle.is_outdated())
+    }
+
+    /// Whether `id` is the only handle, and its program has had an error from its last `close`.
+    pub fn has_only_failed_handle(&self, id: HandleId) -> bool {
+        self.handles.iter().all(|(&other, handle)| other == id && handle.has_failed_close)
     }
 
     pub fn add_job(&mut self, id: HandleId, job: Job) {
@@ -362,11 +376,11 @@ mod tests {
     #[test]
     fn an_edit_without_a_lock_prevents_moves_by_other_handles() {
         let mut handles = create_writers();
-        let movers = [Mover::Reader, Mover::FirstLock(1), Mover::FirstLock(2)];
-        assert_eq!(movers.map(|mover| handles.permit_move(mover)), [false, true, true]);
+        let movers = [Mover::Reader, Mover::FirstLock(1), Mover::FirstLock(2), Mover::ReadOnlyHandle];
+        assert_eq!(movers.map(|mover| handles.permit_move(mover)), [false, true, true, true]);
         handles.handle_event(1, HandleEvent::Edited { has_lock: false });
-        assert_eq!(movers.map(|mover| handles.permit_move(mover)), [false, true, false]);
+        assert_eq!(movers.map(|mover| handles.permit_move(mover)), [false, true, false, false]);
         (1..=2).for_each(|id| handles.handle_event(id, HandleEvent::DeclaredAppendOnly));
-        assert_eq!(movers.map(|mover| handles.permit_move(mover)), [true; 3]);
+        assert_eq!(movers.map(|mover| handles.permit_move(mover)), [true; 4]);
     }
 }

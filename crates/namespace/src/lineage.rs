@@ -10,11 +10,12 @@ use bytes::Bytes;
 use pandofs_crdt::Inode;
 use pandofs_protocol::VersionId;
 use pandofs_runtime::codec::encode;
+use pandofs_storage::Table;
 use pandofs_store::Write;
 use pandofs_transport::SiteId;
 use serde::{Deserialize, Serialize};
 
-use crate::file::{File, RowSource};
+use crate::file::{File, RowSource, load_copy_owner};
 use crate::locks::get_file_lock;
 use crate::rows::{RowKey, decode_stored};
 
@@ -48,6 +49,18 @@ impl Lineage {
         let value = source.get_row(get_file_lock(inode), &RowKey::Lineage(inode).encode_inline())?;
         let decode_row = |value: Bytes| decode_stored::<(_, UnusedField)>(&value).0;
         Ok(Self { site, segments: value.map_or_else(|| vec![Segment::default()], decode_row) })
+    }
+
+    /// A conflict copy has the lineage of its file until it is pinned.
+    pub fn load_for_file<S: RowSource>(file: &File, site: SiteId, source: &mut S) -> Result<Self, S::Error> {
+        let owner = if file.is_copy { load_copy_owner(file.inode, source)? } else { None };
+        Self::load(owner.unwrap_or(file.inode), site, source)
+    }
+
+    /// The write that gives `copy` the row of `owner`, if that has one. A merge needs it when another site has pinned `copy`.
+    pub fn inherit_row(owner: Inode, copy: Inode, table: &Table) -> Option<Write> {
+        let value = table.get(&RowKey::Lineage(owner).encode_inline())?;
+        Some(Write::Put { key: RowKey::Lineage(copy).encode(), value })
     }
 
     pub fn is_descendant(&self, version: VersionId, ancestor: VersionId) -> bool {

@@ -38,6 +38,7 @@ mod page_cache;
 mod quota;
 mod read;
 mod recalls;
+mod revivals;
 mod session;
 mod shared_file;
 mod state;

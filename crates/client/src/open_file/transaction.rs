@@ -23,25 +23,15 @@ use crate::rpc::connection::PendingCall;
 use crate::{Attributes, Client, Error, NamespaceError, TimeUpdate};
 
 /// A buffer whose chunks are durable, and its part of the call.
-struct Member {
-    buffer: Rc<Buffer>,
-    commit: FileCommit,
-    manifest: Option<Manifest>,
-}
-
-/// How a member of a refused call is sent again.
-#[derive(Clone, Copy, PartialEq, Eq)]
-enum Retry {
-    /// It is now a revival.
-    Alone,
-    /// Only other members were refused.
-    InGroup,
-    /// In another transaction.
-    Later,
+pub(super) struct Member {
+    pub buffer: Rc<Buffer>,
+    pub commit: FileCommit,
+    /// `None` if the commit saves no edits.
+    pub manifest: Option<Manifest>,
 }
 
 /// Keeps further transactions from starting, until it is emptied.
-type Slot = RefCell<Option<Rc<()>>>;
+pub(super) type Slot = RefCell<Option<Rc<()>>>;
 
 impl Client {
     /// Takes the edits of `buffers` before it returns. Each must have a delegation, and no running commit.
@@ -108,7 +98,7 @@ impl Client {
         )
     }
 
-    fn mark_stalled<'a>(&self, buffers: impl IntoIterator<Item = &'a Rc<Buffer>>, slot: &Slot) {
+    pub(super) fn mark_stalled<'a>(&self, buffers: impl IntoIterator<Item = &'a Rc<Buffer>>, slot: &Slot) {
         probe!("client.file_stalled");
         buffers.into_iter().for_each(|buffer| buffer.lock_state().set_stalled(true));
         slot.take();
@@ -116,7 +106,7 @@ impl Client {
     }
 
     /// Returns whether all `members` are committed.
-    async fn commit_members(&self, mut members: Vec<Member>, slot: &Slot) -> bool {
+    pub(super) async fn commit_members(&self, mut members: Vec<Member>, slot: &Slot) -> bool {
         let result = {
             let mut call = pin!(self.resolve_commit(&members));
             match self.get_runtime().run_with_timeout(self.get_timeouts().stall, &mut call).await {
@@ -133,46 +123,20 @@ impl Client {
                 true
             }
             Ok(CommitResult::Refused(refusals)) => {
-                let mut steps = Vec::new();
-                for (index, mut member) in members.drain(..).enumerate() {
+                let (mut has_revival, mut has_other_refusal) = (false, false);
+                for (index, member) in members.iter_mut().enumerate() {
                     let refusal = refusals.iter().find(|(refused_index, _)| *refused_index == index);
                     let is_revival = member.handle_refusal(refusal.map(|(_, refusal)| refusal)).await;
-                    steps.push((
-                        member,
-                        if is_revival {
-                            Retry::Alone
-                        } else if refusal.is_none() {
-                            Retry::InGroup
-                        } else {
-                            Retry::Later
-                        },
-                    ));
+                    has_revival |= is_revival;
+                    has_other_refusal |= !is_revival && refusal.is_some();
                 }
-                steps.iter().any(|(_, retry)| *retry == Retry::Alone)
-                    && Box::pin(self.commit_in_order(steps, slot)).await
+                has_revival && !has_other_refusal && Box::pin(self.commit_with_revivals(members, slot)).await
             }
             Err(error) => {
                 members.iter().for_each(|member| member.handle_error(error));
                 false
             }
         }
-    }
-
-    /// A revival cannot join a transaction. So the members are committed in the order of their last edits, up to the first failure.
-    async fn commit_in_order(&self, mut steps: Vec<(Member, Retry)>, slot: &Slot) -> bool {
-        steps.sort_by_key(|(member, _)| member.buffer.lock_state().get_sent_batch().map(|batch| batch.last_number));
-        let mut steps = steps.into_iter().peekable();
-        while let Some((member, retry)) = steps.next() {
-            let (writer, mut members) = (member.buffer.get_writer(), vec![member]);
-            while let Some((member, _)) = steps.next_if(|&(_, next)| [retry, next] == [Retry::InGroup; 2]) {
-                members.push(member);
-            }
-            let sender = if retry == Retry::Alone { &writer } else { self };
-            if retry == Retry::Later || !sender.commit_members(members, slot).await {
-                return false;
-            }
-        }
-        true
     }
 
     /// Repeats the call, with its request id, until its outcome is known or no longer recorded.
@@ -240,10 +204,19 @@ impl Member {
 
     fn apply_commit(self, attributes: Option<Attributes>) {
         let Self { buffer, commit, manifest } = self;
-        if let Some((attributes, manifest)) = attributes.zip(manifest) {
+        if let Some(attributes) = attributes {
             probe!("client.open_file_revived" if commit.version.as_ref().is_some_and(|version| version.target != CommitTarget::File));
             buffer.follow_inode(attributes);
             buffer.origin.is_delegation_unverified.set(false);
+        }
+        if let Some(attributes) = attributes.filter(|_| manifest.is_none()) {
+            // The base has been revived. The edits stay, and apply to its new version.
+            let mut state = buffer.lock_state();
+            state.abort_commit();
+            state.finish_commit(attributes, true);
+            drop(state);
+            buffer.record_base_change();
+        } else if let Some((attributes, manifest)) = attributes.zip(manifest) {
             buffer.is_below_reserve.update(|is_below| is_below && attributes.size == 0);
             buffer.may_exceed_quota.set(false);
             let shown = buffer.shared.get_attributes();

@@ -154,3 +154,37 @@ fn the_change_of_another_thread_waits_for_a_stalled_first_write() {
         assert_eq!(other.read_file(b"d/older").await.unwrap(), "new");
     });
 }
+
+#[test]
+fn a_revival_keeps_the_order_of_the_edits_of_its_group() {
+    // Each edit appends its index to one of two files, of which the first is deleted.
+    for order in [&[1, 0][..], &[0, 1], &[0, 1, 0, 1], &[1, 0, 1, 0]] {
+        run_test(6, async |fixture| {
+            let (client, reader) = (fixture.create_client(AUSTIN), fixture.create_client(AUSTIN));
+            let directory = client.create_directories(b"d", 0o755).await.unwrap();
+            let paths = ["d/f", "d/g"];
+            for path in paths {
+                client.write_file(path.as_bytes(), b"").await.unwrap();
+            }
+            let files = open_files(&client, &paths).await;
+            merge_sites(&fixture).await;
+            fixture.create_client(MUNICH).remove_file(directory, b"f").await.unwrap();
+            merge_sites(&fixture).await;
+            for (index, &file_index) in order.iter().enumerate() {
+                files[file_index].append(&[index as u8]).await.unwrap();
+            }
+            let check_order = async |file_index: usize| {
+                loop {
+                    let later = reader.read_file(paths[file_index].as_bytes()).await.unwrap_or_default();
+                    let other = reader.read_file(paths[1 - file_index].as_bytes()).await.unwrap_or_default();
+                    let is_visible = |index| later.contains(&index) || other.contains(&index);
+                    assert!((0..later.last().copied().unwrap_or(0)).all(is_visible), "{order:?}: {later:?}, {other:?}");
+                    if later.len() + other.len() == order.len() {
+                        break;
+                    }
+                }
+            };
+            join3(client.commit_all(), check_order(0), check_order(1)).await.0.unwrap();
+        });
+    }
+}

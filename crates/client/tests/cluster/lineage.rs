@@ -193,3 +193,29 @@ fn the_handles_of_a_file_and_of_its_kept_copy_order_their_writes_and_share_their
         });
     }
 }
+
+#[test]
+fn a_writer_continues_after_the_saves_in_a_kept_copy_that_it_has_missed() {
+    for is_pinned_remotely in [true, false] {
+        run_test(20, async |fixture| {
+            let (client, other_client) = (fixture.create_client(AUSTIN), fixture.create_client(AUSTIN));
+            client.write_file(b"log", b"first").await.unwrap();
+            overwrite_remotely(&fixture, "0").await;
+            let writer = open_path(&client, "log", OpenOptions::WRITE).await;
+            fixture.cluster.simulation.cut_link(AUSTIN, MUNICH);
+            append_and_sync(&open_path(&other_client, "log", OpenOptions::WRITE).await, "1").await;
+            fixture.create_client(MUNICH).write_file(b"log", b"remote").await.unwrap();
+            fixture.cluster.simulation.heal_network();
+            let copy = fixture.read_converged_files("").await.remove(1).0;
+            if is_pinned_remotely {
+                rename_path(&fixture.create_client(MUNICH), &copy, "pinned").await;
+                fixture.cluster.wait_for_replication().await;
+            } else {
+                append_and_sync(&open_path(&other_client, &copy, OpenOptions::WRITE).await, "2").await;
+            }
+            other_client.remove_file(Inode::ROOT, b"log").await.unwrap();
+            append_and_sync(&writer, "3").await;
+            assert_eq!(list_contents(&fixture).await, [if is_pinned_remotely { "013" } else { "0123" }]);
+        });
+    }
+}

@@ -1,8 +1,13 @@
 //! Writable handles whose file the lock of another handle has moved to the version of another site.
 
-use pandofs_client::{Client, Error, File, OpenOptions};
+use std::time::Duration;
 
-use crate::fixture::{AUSTIN, Fixture, MUNICH, open_path, read_whole_file, run_test};
+use pandofs_client::{Client, Error, File, OpenOptions};
+use pandofs_fsck::check_cluster;
+use pandofs_server::NodeOptions;
+use pandofs_transport::SiteId;
+
+use crate::fixture::{AUSTIN, Fixture, MUNICH, open_path, read_whole_file, rename_path, run_test, run_test_with_sites};
 use crate::mapped_page::MappedFile;
 use crate::remote_changes::sort_contents;
 use crate::revival::LOCK;
@@ -77,4 +82,31 @@ fn a_read_without_a_lock_lets_a_handle_edit_the_new_version_and_keeps_that() {
         }
         assert_eq!(sort_contents(fixture.read_converged_files("").await), ["Eunich", "munich"]);
     });
+}
+
+#[test]
+fn an_outdated_handle_keeps_the_first_version_of_a_kept_copy() {
+    for (has_read_new_version, expected) in [(false, ["Eld", "munich"]), (true, ["Eunich", "munich"])] {
+        run_test_with_sites(5, &["austin", "munich", "sydney"], NodeOptions::default(), async |fixture| {
+            let (client, sydney) = (fixture.create_client(AUSTIN), SiteId(2));
+            client.write_file(b"f", b"old").await.unwrap();
+            let editor = open_path(&client, "f", OpenOptions::READ_WRITE).await;
+            let locker = MappedFile::open(&client, "f", OpenOptions::READ_WRITE).await;
+            fixture.cluster.wait_for_replication().await;
+            fixture.cluster.simulation.partition_sites(&[&[AUSTIN, MUNICH], &[sydney]]);
+            fixture.create_client(MUNICH).write_file(b"f", b"munich").await.unwrap();
+            fixture.sleep(Duration::from_secs(2)).await;
+            locker.file.try_lock(LOCK).await.and(locker.file.release_owner(LOCK.owner).await).unwrap();
+            if has_read_new_version {
+                assert_eq!(read_whole_file(&editor).await, "munich");
+            }
+            fixture.create_client(sydney).write_file(b"f", b"sydney").await.unwrap();
+            fixture.cluster.simulation.heal_network();
+            let copy = fixture.read_converged_files("").await.remove(1).0;
+            rename_path(&fixture.create_client(AUSTIN), &copy, "f").await;
+            editor.write_at(0, b"E").await.and(editor.sync().await).unwrap();
+            assert_eq!(sort_contents(fixture.read_converged_files("").await), expected);
+            assert_eq!(Vec::from_iter(check_cluster(&fixture.cluster.administrator).await.list_problems()), [""; 0]);
+        });
+    }
 }

@@ -43,6 +43,9 @@ pub enum Call {
         mtime: FileTime,
         /// An unused inode, reserved for the new version's conflict copy.
         copy_inode: Inode,
+        /// An unused inode, if the record's first version must become a conflict copy. Any write supersedes that version, so
+        /// it is written again first.
+        first_copy_inode: Option<Inode>,
         /// Attributes to set in the same transaction, after the write.
         attributes: Option<AttributeUpdate>,
     },

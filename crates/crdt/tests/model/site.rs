@@ -123,7 +123,15 @@ impl Site {
 
     pub fn build_write(&mut self, inode: Inode, base: Option<Timestamp>, text: &str) -> Call {
         let (content, mtime) = (create_content(text), self.get_wall_time());
-        Call::WriteFile { inode, base, content, mtime, copy_inode: self.allocate_inode(), attributes: None }
+        Call::WriteFile {
+            inode,
+            base,
+            content,
+            mtime,
+            copy_inode: self.allocate_inode(),
+            first_copy_inode: None,
+            attributes: None,
+        }
     }
 
     /// Skewed between sites, so that its order differs from that of the timestamps.

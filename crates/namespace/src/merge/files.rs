@@ -22,6 +22,7 @@ use super::message::{DecodedCut, HeaderDeltas, Outbox};
 use super::move_log::append_moves;
 use crate::application::NodeState;
 use crate::file::{RangeSource, RowSource, load_partial_record};
+use crate::lineage::Lineage;
 use crate::locks::get_file_lock;
 use crate::openings::{RemoteOpening, write_openings};
 use crate::overflow::Selection;
@@ -69,6 +70,9 @@ pub(super) async fn apply_plans(
         step.lock_all(output.changed_copies.into_iter().map(|copy| (get_file_lock(copy), LockMode::Exclusive))).await?;
         output.totals.write_rows(&mut |write| output.writes.push(write));
         writes.append(output.writes);
+        for (owner, copy) in output.pinned_copies {
+            Lineage::inherit_row(owner, copy, step.get_table()).into_iter().for_each(|write| writes.push(write));
+        }
         inherited_access.extend(output.inherited_access);
         output.touches.write_rows(step);
         step.send_all(messages);
@@ -166,6 +170,8 @@ struct Output {
     writes: WriteBatch,
     totals: FileTotals,
     changed_copies: Vec<Inode>,
+    /// Each file and conflict copy that is detached from it for the first time.
+    pinned_copies: Vec<(Inode, Inode)>,
     discarded_moves: Vec<DiscardedMove>,
     touches: TouchLog,
     inherited_access: Vec<(Inode, AccessRegister)>,
@@ -183,6 +189,7 @@ impl Output {
             writes,
             totals,
             changed_copies,
+            pinned_copies: Vec::new(),
             discarded_moves,
             touches: TouchLog::default(),
             inherited_access,
@@ -223,6 +230,11 @@ impl Output {
         let (mut record, mut has_move) = (stored.unwrap_or_default(), false);
         for operation in operations {
             let Change::File(change) = &operation.change else { continue };
+            if let FileChange::DetachCopy { copy, .. } = change
+                && record.attributes.ownership.get_detached_copies().binary_search(copy).is_err()
+            {
+                self.pinned_copies.push((inode, *copy));
+            }
             self.touches.record_endings(&record, operation);
             self.inherited_access.extend(record.list_inherited_access(operation.stamp.timestamp, change));
             self.relocations.apply_operation(&mut record, operation);

@@ -105,7 +105,7 @@ impl Mutation<'_, '_> {
             return Err(Error::FileChanged.into());
         }
         self.check_chunk_epochs(home, &restore.content, restore.content.epochs.all)?;
-        let lineage = Lineage::load(inode, site, &mut (&mut *self.transaction, home))?;
+        let lineage = Lineage::load_for_file(&file, site, &mut (&mut *self.transaction, home))?;
         let (restored_inode, plan) = self.plan_restoration(&file, restore)?;
         self.apply_plan(&plan)?;
         self.record_kept_copies(&plan)?;
@@ -122,7 +122,15 @@ impl Mutation<'_, '_> {
         let content = validate_manifest(&restore.content.manifest)?;
         let (mtime, new_inode) = (resolve_time(restore.content.mtime, self.now)?, self.allocate_inode(home, false)?);
         let Some(ownership) = restore.new_ownership else {
-            let call = Call::WriteFile { inode, base: None, content, mtime, copy_inode: new_inode, attributes: None };
+            let call = Call::WriteFile {
+                inode,
+                base: None,
+                content,
+                mtime,
+                copy_inode: new_inode,
+                first_copy_inode: None,
+                attributes: None,
+            };
             return Ok((inode, self.create_plan(&call)?));
         };
         let (unloaded_link_ids, copy_inode) = (self.list_unloaded_link_ids(file)?, self.generate_inode(home, false)?);

@@ -6,7 +6,7 @@
 //! A call that was concurrent with the delete can make the old inode visible again. The two are then separate files: only
 //! the handles from before the revival continue in the new one.
 
-use pandofs_crdt::Inode;
+use pandofs_crdt::{FileUpdate, Inode};
 use pandofs_protocol::{Error, FileReference, VersionId};
 use pandofs_runtime::probe;
 use pandofs_store::Interrupt;
@@ -101,19 +101,35 @@ impl Handle {
         if !deleted.load_location(self.site, source)?.is_local_unlink {
             return Ok(None);
         }
-        let (lineage, mut candidates) = (Lineage::load(deleted.inode, self.site, source)?, Vec::new());
-        // All reads start before the first error is returned, so that a transaction needs one round trip.
-        let records = Vec::from_iter(copies.iter().map(|&copy| load_partial_record(copy, source)));
-        for (&copy, record) in copies.iter().zip(records) {
-            if let Some(record) = record?
-                && let Some(&version) = record.materialized.first()
-                && (version == base || lineage.is_descendant(version, base))
-            {
-                candidates.push((!record.is_deleted(), version, copy));
-            }
-        }
-        candidates.into_iter().max().map_or(Ok(None), |(.., copy)| load_handle_target(copy, self.opened_at, source))
+        let copy = select_kept_copy(deleted.inode, copies, (self.site, base), &[], source)?;
+        copy.map_or(Ok(None), |copy| load_handle_target(copy, self.opened_at, source))
     }
+}
+
+/// The one of the detached `copies` of the file `deleted` in which a writer of `site` on `base` continues. `updates` are the
+/// records that the running transaction changes.
+pub(crate) fn select_kept_copy<S: RowSource>(
+    deleted: Inode,
+    copies: &[Inode],
+    (site, base): (SiteId, VersionId),
+    updates: &[FileUpdate],
+    source: &mut S,
+) -> Result<Option<Inode>, S::Error> {
+    let (lineage, mut candidates) = (Lineage::load(deleted, site, source)?, Vec::new());
+    // All reads start before the first error is returned, so that a transaction needs one round trip.
+    let records = Vec::from_iter(copies.iter().map(|&copy| match updates.iter().find(|update| update.inode == copy) {
+        Some(update) => Ok(Some(update.after.clone())),
+        None => load_partial_record(copy, source),
+    }));
+    for (&copy, record) in copies.iter().zip(records) {
+        if let Some(record) = record?
+            && let Some(&version) = record.materialized.first()
+            && (version == base || lineage.is_descendant(version, base))
+        {
+            candidates.push((!record.is_deleted(), version, copy));
+        }
+    }
+    Ok(candidates.into_iter().max().map(|(.., copy)| copy))
 }
 
 /// For a call that would otherwise act on the deleted record of `file`, although its handles continue in another inode.

@@ -215,7 +215,7 @@ impl Client {
     async fn remove_link(&self, call: Call) -> Result<(), Error> {
         let removed = expect_reply!(self.send_call(call).await?, Removed)?;
         if let Some(RemovedLink { inode, remaining_link_count: 0 }) = removed {
-            self.shared.open_files.record_unlink(inode);
+            Box::pin(self.shared.open_files.record_unlink(inode)).await;
         }
         Ok(())
     }

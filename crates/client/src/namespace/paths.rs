@@ -91,16 +91,20 @@ impl Client {
     /// the future is dropped.
     pub async fn write_file(&self, path: &[u8], content: &[u8]) -> Result<(), Error> {
         let (parent, name) = self.resolve_parent(path).await?;
-        if let Err(error) = self.lookup_entry(parent, name).await {
-            if !error.is_not_found() {
-                return Err(error);
+        let mut stale_inode = None;
+        let file = loop {
+            match self.lookup_entry(parent, name).await {
+                Ok(entry) => match self.open_file(entry.inode, OpenOptions::WRITE).await {
+                    Err(error) if error.is_not_found() && stale_inode.replace(entry.inode) != Some(entry.inode) => {}
+                    result => break result?,
+                },
+                Err(error) if error.is_not_found() => match self.create_file(parent, name, 0o644, content).await {
+                    Err(Error::Namespace(NamespaceError::AlreadyExists)) => {}
+                    result => return result.map(drop),
+                },
+                Err(error) => return Err(error),
             }
-            match self.create_file(parent, name, 0o644, content).await {
-                Err(Error::Namespace(NamespaceError::AlreadyExists)) => {}
-                result => return result.map(drop),
-            }
-        }
-        let file = self.create_and_open(parent, name, 0o644, OpenOptions::WRITE).await?;
+        };
         file.replace_content(content).await?;
         file.close().await
     }

@@ -153,7 +153,7 @@ impl Buffer {
     }
 
     /// The buffer can lack `level` afterwards, if a recall has overtaken the grant.
-    async fn acquire_delegation(
+    pub async fn acquire_delegation(
         self: &Rc<Self>,
         caller: &Caller,
         level: AccessLevel,

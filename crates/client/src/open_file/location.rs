@@ -6,13 +6,14 @@
 use std::cell::{Cell, RefCell};
 use std::rc::Rc;
 
-use pandofs_protocol::{Call, FileLocation, FileReference, Location, OpenFile, PurgedFile, Reply};
+use pandofs_protocol::{AccessLevel, Call, FileLocation, FileReference, Location, OpenFile, PurgedFile, Reply};
 
 use super::OpenFiles;
+use super::acquisition::Caller;
 use super::buffer::Buffer;
 use super::state::{AccessEvent, Linkage};
 use crate::error::expect_reply;
-use crate::{Attributes, Client, Error, Inode};
+use crate::{AccessMask, Attributes, Client, Error, Inode};
 
 /// Below 2 s.
 const LOCK_STORAGE_TICK_COUNT: u64 = 12;
@@ -72,13 +73,23 @@ impl OpenFiles {
         self.list_all_buffers().into_iter().filter(is_open).map(advance_tick).collect()
     }
 
-    /// This client has removed the last name of `inode`.
-    pub fn record_unlink(&self, inode: Inode) {
+    /// This client has removed the last name of `inode`. It gets no refresh for that.
+    pub async fn record_unlink(&self, inode: Inode) {
         for buffer in self.list_buffers(inode) {
             buffer.lock_state().set_linkage(Linkage::Unlinked);
             // It can continue in a conflict copy, whose delegation another buffer has.
             buffer.handle_access_event(AccessEvent::DelegationDoubted);
             buffer.discard_unneeded_edits();
+        }
+        for buffer in self.list_buffers(inode) {
+            if buffer.lock_state().is_diverged() && buffer.get_epoch().is_some() {
+                let verification = buffer.client.clone().run_detached(async move {
+                    buffer.check_location(&buffer.client).await?;
+                    buffer.verify_followed_delegation().await
+                });
+                // After an error, the next commit finds the loss of the delegation.
+                let _ = verification.await;
+            }
         }
     }
 }
@@ -134,6 +145,25 @@ impl Buffer {
         self.get_locks().record_successor(current.inode);
         self.list_caches().iter().for_each(|cache| cache.change_inode(current.inode));
         self.expire_attributes();
+    }
+
+    /// Ends the stores to mappings if the buffer has followed its file to an inode whose delegation another buffer has. It
+    /// takes no inode lock, because the call that has removed the file can hold that.
+    pub async fn verify_followed_delegation(self: &Rc<Self>) -> Result<(), Error> {
+        if !self.origin.is_delegation_unverified.get() || self.get_epoch().is_none() {
+            return Ok(());
+        }
+        // A running acquisition can be for the level `Map`, and so wait for a recall that needs the inode lock.
+        let caller = Caller { client: self.get_writer(), mask: AccessMask::WRITE };
+        Box::pin(self.acquire_delegation(&caller, AccessLevel::Write, false)).await?;
+        if self.get_epoch().is_none() {
+            drop(self.suspend_and_drop_pages().await);
+            // The edits can be committed only if the other holder saves nothing first.
+            if self.is_savable() {
+                drop(self.start_confirmation());
+            }
+        }
+        Ok(())
     }
 
     pub fn describe_purged_file(&self, has_location: bool) -> PurgedFile {

@@ -252,7 +252,15 @@ impl Client {
             self.record_opened_file(inode);
         }
         let (mut opening, lease) = (Opening::start(self), self.start_open(self.get_home_shard(inode)));
-        let file = opening.fetch_file(&lease.client, inode, options).await?;
+        let file = if options.get_required_access().0 & AccessMask::WRITE.0 == 0 {
+            opening.fetch_file(&lease.client, inode, options).await?
+        } else {
+            let sender = lease.client.clone();
+            let request = async move { (opening.fetch_file(&sender, inode, options).await, opening) };
+            let result;
+            (result, opening) = self.run_delegation_request(request).await;
+            result?
+        };
         let handle = opening.create_handle(file, options.get_required_access()).await?;
         drop(lease);
         if options.truncate {
@@ -280,21 +288,27 @@ impl Client {
         let (name, file) = (Bytes::copy_from_slice(name), NewFile::Regular(NewContent::EMPTY));
         let create =
             Create { parent, name, mode, file, open_existing: (!options.exclusive).then_some(access), delegation };
-        let file = expect_reply!(lease.client.send_call(Call::Create(create)).await?, File)?;
+        let sender = lease.client.clone();
+        let call = async move {
+            let file = expect_reply!(sender.send_call(Call::Create(create)).await?, File)?;
+            if file.is_created && delegation.is_some() {
+                let is_home = shard == sender.get_home_shard(file.attributes.inode);
+                let grant = FileGrant {
+                    level: if may_map { AccessLevel::Map } else { AccessLevel::Write },
+                    sequence: Sequence::default(),
+                    session: session.filter(|_| is_home).unwrap_or_default(),
+                    delegation: Some(Delegation { epoch: Epoch(file.content.version.time), may_grant_locks: may_map }),
+                    visible: None,
+                    tip: BranchTip::Visible,
+                };
+                (opening.inode, opening.grant) = (Some(file.attributes.inode), Some((grant, sent_at)));
+            }
+            Ok::<_, Error>((file, opening))
+        };
+        let (file, opening) = self.run_delegation_request(call).await?;
         // After a redirect, the lease must be released on another shard.
         drop(start_lease());
         let is_created = file.is_created;
-        if is_created && delegation.is_some() {
-            let grant = FileGrant {
-                level: if may_map { AccessLevel::Map } else { AccessLevel::Write },
-                sequence: Sequence::default(),
-                session: session.filter(|_| shard == self.get_home_shard(file.attributes.inode)).unwrap_or_default(),
-                delegation: Some(Delegation { epoch: Epoch(file.content.version.time), may_grant_locks: may_map }),
-                visible: None,
-                tip: BranchTip::Visible,
-            };
-            (opening.inode, opening.grant) = (Some(file.attributes.inode), Some((grant, sent_at)));
-        }
         let handle = match opening.create_handle(file.clone(), access).await {
             // The file exists now, so the call must succeed. The first use of the handle repeats the refresh.
             Err(_) if is_created => match self.shared.open_files.find_buffer(file.attributes.inode) {

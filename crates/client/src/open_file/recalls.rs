@@ -124,6 +124,7 @@ impl Buffer {
             let has_reader = self.lock_state().handles.has_reader();
             let caller = self.last_opener.borrow().clone();
             self.fetch_version(&caller, AccessLevel::Committed, has_reader.then_some(Mover::Reader)).await?;
+            self.verify_followed_delegation().await?;
             self.call_caches(|cache| cache.update_size()).await;
         }
         Ok(())
@@ -151,16 +152,23 @@ impl Buffer {
 
     async fn serve_return(self: &Rc<Self>, recall: Recall, epoch: Epoch) {
         self.wait_until(|| self.get_epoch() >= Some(epoch) || self.acquisitions[1].borrow().is_none()).await;
-        if self.get_epoch() < Some(epoch) && !self.lock_state().access.has_ended(epoch) {
-            self.lose_delegation();
-            self.handle_access_event(AccessEvent::EpochEnded(epoch));
-            return self.client.return_unused_epoch(recall.inode, self.id, epoch).await;
-        }
         while self.get_epoch() == Some(epoch)
             && let Err(error) = self.return_delegation(epoch).await
         {
             self.discard_blocking_edits(error);
             self.client.get_runtime().sleep(self.client.get_timeouts().retry_delay).await;
+        }
+        // The leader sends a recall once, and evicts no running holder. The row stays if the buffer has never had `epoch`, has
+        // lost it, or has returned it under another inode.
+        if !self.lock_state().access.has_ended(epoch) || recall.inode != self.get_inode() {
+            if self.get_epoch() < Some(epoch) {
+                self.lose_delegation();
+            }
+            self.handle_access_event(AccessEvent::EpochEnded(epoch));
+            if self.get_epoch().is_none() && self.may_have_stores() {
+                drop(self.suspend_and_drop_pages().await);
+            }
+            self.client.return_unused_epoch(recall.inode, self.id, epoch).await;
         }
     }
 

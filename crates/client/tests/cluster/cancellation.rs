@@ -1,6 +1,7 @@
 //! A cancelled call has no effect, and a call with an effect cannot be cancelled.
 
 use std::pin::pin;
+use std::time::Duration;
 
 use futures_util::FutureExt;
 use pandofs_client::{Cancellation, Client, Error, Inode, OpenOptions};
@@ -33,4 +34,22 @@ fn a_call_is_cancelled_only_before_its_effect() {
 
         assert_eq!(cancel_call(&client, client.remove_file(Inode::ROOT, b"f")).await, (false, None));
     });
+}
+
+#[test]
+fn a_dropped_open_returns_its_delegation() {
+    for is_creation in [false, true] {
+        run_test(30, async |fixture| {
+            let (client, other_client) = (fixture.create_client(AUSTIN), fixture.create_client(AUSTIN));
+            let inode = client.create_file(Inode::ROOT, b"old", 0o644, b"").await.unwrap().inode;
+            let result = match is_creation {
+                true => client.create_and_open(Inode::ROOT, b"new", 0o644, OpenOptions::WRITE).now_or_never(),
+                false => client.open_file(inode, OpenOptions::WRITE).now_or_never(),
+            };
+            assert!(result.is_none());
+            fixture.sleep(Duration::from_secs(2)).await;
+            let write = other_client.write_file(if is_creation { b"new" } else { b"old" }, b"content");
+            client.get_runtime().run_with_timeout(Duration::from_secs(1), write).await.unwrap().unwrap();
+        });
+    }
 }

@@ -5,6 +5,7 @@ use pandofs_client::{Client, Error, File, FileLock, Inode, LockOwner, NamespaceE
 use pandofs_protocol::HANDLE_LEASE_TIME;
 
 use crate::fixture::{AUSTIN, Fixture, MUNICH, open_path, read_whole_file, rename_path, run_test};
+use crate::mapped_page::MappedFile;
 use crate::revival::{LOCK, append_and_sync, open_writers};
 
 async fn overwrite_remotely(fixture: &Fixture, content: &str) {
@@ -216,6 +217,56 @@ fn a_writer_continues_after_the_saves_in_a_kept_copy_that_it_has_missed() {
             other_client.remove_file(Inode::ROOT, b"log").await.unwrap();
             append_and_sync(&writer, "3").await;
             assert_eq!(list_contents(&fixture).await, [if is_pinned_remotely { "013" } else { "0123" }]);
+        });
+    }
+}
+
+#[test]
+fn a_granted_lock_moves_to_a_copy_that_an_earlier_call_has_pinned() {
+    for is_moved in [false, true] {
+        run_test(21, async |fixture| {
+            let (client, other_client) = (fixture.create_client(AUSTIN), fixture.create_client(AUSTIN));
+            client.write_file(b"log", b"0").await.unwrap();
+            let options = OpenOptions { claims_mapping: true, ..OpenOptions::READ_WRITE };
+            let writer = MappedFile::open(&client, "log", options).await;
+            if is_moved {
+                overwrite_remotely(&fixture, "1").await;
+            }
+            fixture.cluster.wait_for_replication().await;
+            fixture.cluster.simulation.cut_link(AUSTIN, MUNICH);
+            writer.file.try_lock(LOCK).await.unwrap();
+            append_and_sync(&writer.file, "2").await;
+            fixture.create_client(MUNICH).write_file(b"log", b"remote").await.unwrap();
+            fixture.cluster.simulation.heal_network();
+            rename_path(&other_client, &fixture.read_converged_files("").await.remove(1).0, "kept").await;
+            other_client.remove_file(Inode::ROOT, b"log").await.unwrap();
+            let other = open_path(&other_client, "kept", OpenOptions::READ).await;
+            assert_eq!(other.try_lock(LOCK).await, Err(Error::Locked));
+            append_and_sync(&writer.file, "3").await;
+            assert_eq!(list_contents(&fixture).await, [if is_moved { "123" } else { "023" }]);
+        });
+    }
+}
+
+#[test]
+fn a_mapping_takes_turns_with_the_other_writer_of_its_kept_copy() {
+    for is_own_rename in [false, true] {
+        run_test(22, async |fixture| {
+            let (client, other_client) = (fixture.create_client(AUSTIN), fixture.create_client(AUSTIN));
+            client.write_file(b"log", b"....").await.unwrap();
+            let writer = MappedFile::open(&client, "log", OpenOptions::READ_WRITE).await;
+            fixture.cluster.wait_for_replication().await;
+            fixture.cluster.simulation.cut_link(AUSTIN, MUNICH);
+            writer.store_byte(0, b'a').await.and(writer.sync_mapping().await).unwrap();
+            fixture.create_client(MUNICH).write_file(b"log", b"remote").await.unwrap();
+            fixture.cluster.simulation.heal_network();
+            let copy = fixture.read_converged_files("").await.remove(1).0;
+            let other = open_path(&other_client, &copy, OpenOptions::WRITE).await;
+            rename_path(if is_own_rename { &client } else { &other_client }, &copy, "log").await;
+            writer.store_byte(1, b'b').await.unwrap();
+            other.write_at(2, b"c").await.and(other.close().await).unwrap();
+            writer.store_byte(3, b'd').await.and(writer.sync_mapping().await).unwrap();
+            assert_eq!(list_contents(&fixture).await, ["abcd"]);
         });
     }
 }

@@ -38,7 +38,12 @@ impl NamespaceService {
         Ok(inodes)
     }
 
-    async fn recall_delegation(&self, leader: &FileLeader, inode: Inode, deadline: Duration) -> Result<(), StoreError> {
+    pub(super) async fn recall_delegation(
+        &self,
+        leader: &FileLeader,
+        inode: Inode,
+        deadline: Duration,
+    ) -> Result<(), StoreError> {
         loop {
             match leader.handle_event(Event::Recall(inode)) {
                 Decision::ChangeRows(changes) => self.change_rows(leader, changes).await?,

@@ -2,7 +2,7 @@
 
 use pandofs_protocol::cache::LeasedValue;
 use pandofs_protocol::{
-    AccessLevel, Acquisition, Call, CommitResult, HolderId, Inode, Reply, Request, Response, Sequence,
+    AccessLevel, Acquisition, Call, CommitResult, HolderId, Inode, RemovedLink, Reply, Request, Response, Sequence,
     is_directory_inode,
 };
 use pandofs_store::StoreError;
@@ -10,6 +10,7 @@ use pandofs_transport::ShardId;
 
 use super::leader::FileLeader;
 use super::machine::{Decision, Event, Machine, ReadRequest};
+use crate::file::load_partial_record;
 use crate::service::NamespaceService;
 
 /// One call that reads. If it has had to wait, nobody maps its file again until it is dropped.
@@ -160,6 +161,9 @@ impl NamespaceService {
             Reply::Attributes(attributes) if attributes.version.is_some() => {
                 (vec![attributes.inode], Machine::list_refreshes)
             }
+            &Reply::Removed(Some(RemovedLink { inode, remaining_link_count: 0 })) => {
+                return self.recall_unmoved_delegation(shard, author, inode).await.or(Err(StoreError::OutcomeUnknown));
+            }
             _ => return Ok(()),
         };
         for inode in inodes.into_iter().filter(|&inode| self.state.shards.get_home_shard(inode) == shard) {
@@ -169,5 +173,24 @@ impl NamespaceService {
                 .or(Err(StoreError::OutcomeUnknown))?;
         }
         Ok(())
+    }
+
+    /// Recalls the delegation of the deleted file `inode` if its holder can continue in a conflict copy, which then has another
+    /// holder. The kernel of `author` has the inode lock that a return needs.
+    async fn recall_unmoved_delegation(
+        &self,
+        shard: ShardId,
+        author: Option<HolderId>,
+        inode: Inode,
+    ) -> Result<(), StoreError> {
+        let Ok(leader) = self.state.file_leaders.get_leader(shard) else { return Ok(()) };
+        if leader.get_machine().get_row(inode).is_none_or(|row| Some(row.holder) == author) {
+            return Ok(());
+        }
+        let Ok(record) = load_partial_record(inode, &mut &self.state.get_table(shard));
+        if record.is_none_or(|record| record.attributes.ownership.get_detached_copies().is_empty()) {
+            return Ok(());
+        }
+        Box::pin(self.recall_delegation(&leader, inode, leader.get_time() + leader.timeouts.queue_poll)).await
     }
 }

@@ -113,6 +113,7 @@ impl Mutation<'_, '_> {
         let Some(plans) = self.apply_versions(&versions)? else { return Ok(CommitResult::Refused(Vec::new())) };
         let mut plans = plans.into_iter();
         let results = files.iter().zip(checked_files).map(|(file, CheckedFile { delegation, version })| {
+            let starts_segment = version.as_ref().is_some_and(|(_, checked)| checked.lineage_write.is_some());
             let attributes = version.map(|(commit, checked)| {
                 let (timestamp, holder) = (self.transaction.get_timestamp(), self.user.holder);
                 let planned = PlannedVersion {
@@ -126,7 +127,8 @@ impl Mutation<'_, '_> {
                 probe!("namespace.version_planned" with planned);
                 self.finish_commit(checked, plans.next().expect("each version has a plan"))
             });
-            delegation.into_iter().for_each(|delegation| self.apply_disposition(file, *ticket, delegation));
+            let new_base = attributes.and_then(|attributes| attributes.version).filter(|_| starts_segment);
+            delegation.into_iter().for_each(|delegation| self.apply_disposition(file, *ticket, delegation, new_base));
             attributes
         });
         Ok(CommitResult::Committed(results.collect()))
@@ -272,13 +274,21 @@ impl Mutation<'_, '_> {
             delegation.locks.iter_mut().filter(|row| row.inode == deleted).for_each(|row| row.inode = attributes.inode);
             // The waiters queue again for the new inode.
             delegation.facts.successor = None;
-            self.apply_disposition(file, ticket, delegation);
+            self.apply_disposition(file, ticket, delegation, attributes.version);
         }
         Ok(Ok(Some(attributes)))
     }
 
-    fn apply_disposition(&mut self, file: &FileCommit, ticket: u64, delegation: HeldDelegation) {
-        let HeldDelegation { inode, row_inode, row, facts, locks } = delegation;
+    /// `new_base` is set if the holder can have left the branch of [`DelegationRow::base`].
+    fn apply_disposition(
+        &mut self,
+        file: &FileCommit,
+        ticket: u64,
+        delegation: HeldDelegation,
+        new_base: Option<VersionId>,
+    ) {
+        let HeldDelegation { inode, row_inode, row: stored_row, facts, locks } = delegation;
+        let row = DelegationRow { base: new_base.or(stored_row.base), ..stored_row };
         let next_row = match file.disposition {
             Disposition::Keep if row_inode == inode => Some(row),
             Disposition::Keep => Some(DelegationRow { idle_ticket: 0, ..row }),
@@ -289,7 +299,7 @@ impl Mutation<'_, '_> {
         if row_inode != inode {
             self.write_delegation(row_inode, None);
         }
-        if row_inode != inode || next_row != Some(row) {
+        if row_inode != inode || next_row != Some(stored_row) {
             self.write_delegation(inode, next_row);
         }
         for locks in locks.iter().filter(|_| file.locks.is_some()) {

@@ -1,6 +1,6 @@
 //! The transactions that change the row of a [delegation](crate::delegation), other than commits.
 
-use pandofs_crdt::Inode;
+use pandofs_crdt::{Inode, Plan};
 use pandofs_protocol::{Epoch, NewDelegation, VersionId};
 use pandofs_store::StoreError;
 use pandofs_transport::ShardId;
@@ -8,8 +8,7 @@ use pandofs_transport::ShardId;
 use super::{CallResult, Mutation};
 use crate::delegation::{Candidate, DelegationRow, RowChange};
 use crate::file_locks::FileLocks;
-use crate::lineage::Lineage;
-use crate::revival::Handle;
+use crate::revival::{Handle, OPENED_NOW, load_handle_target, select_kept_copy};
 use crate::service::NamespaceService;
 
 impl NamespaceService {
@@ -89,19 +88,17 @@ impl Mutation<'_, '_> {
         self.write_delegation(inode, row);
     }
 
-    /// Moves the delegation of the file `deleted` to the one of its pinned `copies` in which the holder continues.
-    pub(super) fn move_delegation_to_copy(
-        &mut self,
-        deleted: Inode,
-        copies: &[(Inode, VersionId)],
-        lineage: &Lineage,
-    ) -> CallResult<()> {
+    /// Moves the delegation of the file `deleted` to the one of its detached `copies` in which the holder continues after
+    /// `plan`. If that has a delegation, the holder loses its own when it follows.
+    pub(super) fn move_delegation_to_copy(&mut self, deleted: Inode, copies: &[Inode], plan: &Plan) -> CallResult<()> {
         let Some(row @ DelegationRow { base: Some(base), .. }) = self.load_delegation(deleted)? else { return Ok(()) };
-        let descendants =
-            copies.iter().filter(|&&(_, version)| version == base || lineage.is_descendant(version, base));
-        if let Some(&(copy, _)) = descendants.max_by_key(|(_, version)| *version)
-            && self.load_delegation(copy)?.is_none()
-        {
+        let source = &mut (&mut *self.transaction, self.state.shards.get_home_shard(deleted));
+        let Some(copy) = select_kept_copy(deleted, copies, (self.service.store.site, base), &plan.files, source)?
+        else {
+            return Ok(());
+        };
+        let copy = load_handle_target(copy, OPENED_NOW, source)?.map_or(copy, |file| file.inode);
+        if self.load_delegation(copy)?.is_none() {
             self.write_delegation(deleted, None);
             self.write_delegation(copy, Some(DelegationRow { idle_ticket: 0, ..row }));
         }

@@ -26,6 +26,7 @@ describe the code as it was when they were written. [The manual](../README.md#do
 - [A crash beside a dead node](replica-exclusion.md)
 - [A restart during a partition: a design that was removed](restart-during-partition.md)
 - [Moving leaderships off a slow node](slow-nodes.md)
+- [Two histories of one origin](second-histories.md)
 - [Running adjacent protocol versions together](protocol-ranges.md)
 - [Storage engine](storage-engine.md)
 - [Damaged tables](damaged-tables.md)
@@ -52,9 +53,11 @@ describe the code as it was when they were written. [The manual](../README.md#do
 - [History rows](history-rows.md)
 - [Recovery points](recovery-points.md)
 - [Successors at other paths](successors-at-other-paths.md)
+- [Completeness from the site's own rows](completeness-from-rows.md)
 - [Retirement from history](retirement-from-history.md)
 - [Named snapshots](snapshots.md)
 - [Clones and tags](clones-and-tags.md)
+- [Restorations and copies that destroy and expose nothing](safe-copies.md)
 - [Filesets, quotas and the writing site](filesets.md)
 
 ## Open files and the mount
@@ -77,6 +80,9 @@ describe the code as it was when they were written. [The manual](../README.md#do
 - [Wrong answers that a FUSE mount cannot prevent](kernel-limits.md)
 - [A reader beside a writer or a running program](readers-beside-writers.md)
 - [Zeros in the read of a preempted thread](preempted-readers.md)
+- [Edits that outlive their last handle](kept-edits.md)
+- [Changes by a job whose lock is lost](lost-locks.md)
+- [Reads into a mapping whose pages are dropped](pinned-pages.md)
 
 ## Operating a cluster
 

@@ -161,7 +161,8 @@ impl Policy {
     /// Set during a handover that [`FilesetCall::StartHandover`] has begun.
     pub fn find_previous_writer(&self) -> Option<Writer> {
         let ((stored_at, writer), changed_at) = (self.previous_writer?, self.writer_changed_at?);
-        ((stored_at.time, stored_at.origin) == (changed_at.time, changed_at.origin)).then_some(writer)
+        let is_same_call = (stored_at.time, stored_at.origin) == (changed_at.time, changed_at.origin);
+        (is_same_call && matches!(self.writer, Writer::HandoverTo(_))).then_some(writer)
     }
 
     pub fn has_restrictions(&self) -> bool {

@@ -46,20 +46,21 @@ impl Mutation<'_, '_> {
             FilesetCall::SetPolicy { fileset, settings, expected_writer } => {
                 let is_internal = |setting: &_| matches!(setting, PolicySetting::PreviousWriter(_));
                 let settings = Some(settings.clone()).filter(|settings| !settings.iter().any(is_internal));
-                self.set_policy(*fileset, *expected_writer, |_| settings).map(Reply::Policy)
+                self.set_policy(*fileset, *expected_writer, None, |_| settings).map(Reply::Policy)
             }
             &FilesetCall::StartHandover { fileset, site } => {
                 let list_settings = |policy: &Policy| {
                     let previous = policy.find_previous_writer().unwrap_or(policy.writer);
                     Some(vec![PolicySetting::Writer(Writer::HandoverTo(site)), PolicySetting::PreviousWriter(previous)])
                 };
-                let policy = self.set_policy(fileset, None, list_settings)?;
+                let policy = self.set_policy(fileset, None, None, list_settings)?;
                 self.service.renew_handover(fileset);
                 Ok(Reply::Policy(policy))
             }
             &FilesetCall::CancelHandover { fileset, started_at } => {
                 let list_settings = |policy: &Policy| Some(vec![PolicySetting::Writer(policy.find_previous_writer()?)]);
-                self.set_policy(fileset, Some(started_at), list_settings).map(Reply::Policy)
+                // A rollback supersedes only its handover, and no change that another site has made since.
+                self.set_policy(fileset, Some(started_at), Some(started_at), list_settings).map(Reply::Policy)
             }
             _ => unreachable!("{call:?} is not a mutation"),
         }
@@ -77,11 +78,13 @@ impl Mutation<'_, '_> {
         self.insert_directory_or_fileset(location, ownership, Vec::new(), true)
     }
 
-    /// `list_settings` gets the current policy, and returns `None` if the call is invalid.
+    /// `list_settings` gets the current policy, and returns `None` if the call is invalid. With `predecessor`, the settings
+    /// are ordered directly after that timestamp.
     fn set_policy(
         &mut self,
         fileset: FilesetId,
         expected_writer: Option<Timestamp>,
+        predecessor: Option<Timestamp>,
         list_settings: impl FnOnce(&Policy) -> Option<Vec<PolicySetting>>,
     ) -> CallResult<Policy> {
         if !self.user.is_root() {
@@ -109,6 +112,7 @@ impl Mutation<'_, '_> {
         let settings =
             list_settings(&policy).filter(|list| list.len() <= MAX_POLICY_SETTING_COUNT && list.iter().all(is_valid));
         let mut stamp = self.state.create_stamp(self.transaction.get_timestamp());
+        stamp.timestamp = predecessor.unwrap_or(stamp.timestamp);
         for setting in settings.ok_or(Error::InvalidArgument)? {
             stamp.timestamp.sequence += 1;
             policy.apply_setting(stamp.timestamp, setting);

@@ -132,6 +132,7 @@ describe the code as it was when they were written. [The manual](../README.md#do
 - [Deterministic simulation](simulation.md)
 - [Checking answers and trees](checking.md)
 - [Checking the promises on real processes](promise-check.md)
+- [The promises of 0.4.0 under races between sites](promise-check-of-0.4.0-races.md)
 - [Faults of other file systems](field-cases.md)
 - [Closing the known defects](known-defects.md)
 - [Leads without a test](open-leads.md)

@@ -193,3 +193,54 @@ A fifth model, which had written none of this code, read the remaining changes o
 | `stolen_time_counts_against_the_median` and the test of reduced nodes, ac1f572c | Accepted | They were removed with their rule. The test of a slow node keeps both site sizes. It now also covers the topology shard, and allows one round only. |
 | `starved_node_keeps_leadership`, 14398d27 | Stricter than its first draft | It has the same load and limit, waits 10 s instead of 60 s, and needs both the latency and the node's name in `status`. |
 | The simulator's check of named snapshots, 9d095d4d | Accepted | It panicked on a documented refusal. Only `MetadataDiskFull` from a creation is now allowed, and no site may then have that snapshot. As in the other workloads, nothing checks that a disk was really full. |
+
+## Sixth review: open files in 0.5.0
+
+A model tester that had written none of this code reviewed the tests that were changed or deleted from bff79a5c to c9ac0786. These verdicts are model-reviewed.
+They refer to two rules of those fixes. By the [rule on edits](kept-edits.md), an accepted edit is never dropped silently, and no marker or rename goes ahead without it.
+By the [rule on rights](lost-locks.md), a mount accepts no edit under a delegation or lock that it may have lost.
+
+The Rust tests were read and not run. The Python case was run in its old and new forms.
+
+| Test | As strict? | Was the old test wrong? |
+|---|---|---|
+| `cancellation.rs`: `edits_are_abandoned_only_by_their_last_writer`, deleted | **Partly.** Its assertion that one writer's failure keeps the edits of another has no replacement in these commits. | It tested `abandon_edits`, which is gone. The discard after an unreported error contradicts the rule on edits, so the deletion is right. |
+| `cancellation.rs`: `edits_are_discarded_once_all_writers_have_abandoned_them`, deleted | **No.** The rule lives on as "each handle has had an error, and all are closed" (`discard_unneeded_edits`). Neither new test has two writers of which only one is informed. Add that, with 1 and 2 informed handles. | Its row for 3 of 3 contradicts the rule on edits. The rows for 1 and 2 were right. |
+| `failed_saves.rs`, `delegations.rs`, `main.rs` | Additions only. | No test changed. |
+| `filesets.rs`: `only_the_writer_changes_a_fileset` | Yes, all assertions remain. But it now *requires* that a `mkdir` outside the fileset fails once with `EROFS`. | Yes by the rule on edits: a later change went ahead after a silent drop. |
+| `locks.rs`: `an_evicted_client_cannot_commit` | Stricter, with the same final content. | Yes by the rule on rights: the job wrote before it closed the handle of the lost lock. The error's advice, "open the file again", is now incomplete: the old handle must be closed first. |
+| `locks.rs`: `a_commit_that_names_a_released_holder_keeps_the_next_lock` | **Slightly weaker.** The lock and content assertions and `refusal_count > 0` remain. But the old test checked that a *waiting* `sync` of the holder does not get `LocksLost`. The new `sync` starts 30 s after the race, with nothing to save. And a commit that was lost on the blocked link can also count as a refusal. | No. It only needed the removed `abandon_edits`. |
+| `outages.rs`: `any_number_of_queued_calls_is_refused_in_time` | **Slightly weaker.** `sync` had to fail; now `append` or `sync` must. `sync` still runs, and the time limit is unchanged. | Too narrow: by the rule on rights an append can now be refused without effect, and `sync` then has nothing to save. It could still require that `sync` fails after any accepted append. |
+| `vfs/tests/mounts/fixture.rs` | The same: only a constructor. | No. |
+| `former_writer_cannot_save_refused_edits.py` | Yes for the ordinary handover: the same assertion, and `other` is now always written. **But it no longer covers its name:** `pwrite` is refused at once, so no accepted edit exists. | It assumed that `pwrite` succeeds, and skipped `other` otherwise. Unchanged, it fails on c9ac0786 only for that reason. |
+
+The path that the last case has lost still exists with `--force`. With `--force` and a `sync` in the new script, 0.4.0 passes, and c9ac0786 fails: the
+creation of `other`, outside the fileset, gets `EROFS` (one run each). The rule on edits allows that, but it reverses the header's "its user can still save other
+files". Add a `--force` variant that expects one error and then success.
+
+## Seventh review: sync and lag in 0.5.0
+
+Another model tester reviewed the tests that 48cddb42 has changed. These verdicts are model-reviewed. W is the rewrite window, and k is the ratio of the job's rate to that of the link.
+
+The Rust tests were read and not run. Both Python cases ran in their old and new forms on c9ac0786, on a very busy machine.
+None of the old lag tests was wrong for 0.4.0: they asserted its documented bound. The [safe rule for temporary files](completeness-from-rows.md#temporary-files) gives that bound up on purpose, so changing them is legitimate.
+**But no replacement bounds the lag during the load with the production window of 30 s.**
+
+| Test | As strict? | Was the old test wrong? |
+|---|---|---|
+| `replaced_versions.rs`: `temporary_files_that_outrun_the_link_delay_no_live_file_and_leave_the_lag_bounded` | **No.** The window is 3 s instead of 30 s, and the limit stays 75 s: 25 windows instead of 2.5. The documented bound, 3 k W with k = 6.7, is 60 s. The live file is now checked beside a tenth of the deleted data. | Superseded by that rule. |
+| `periodic_syncs_beside_temporary_files_leave_the_lag_bounded` | **No.** The same, with k = 3.4: the documented bound is 30 s, so the limit of 75 s would miss a doubling. It still finds unbounded growth in its 150 s. | Superseded. |
+| `overlapping_syncs_end_beside_temporary_files_and_renames_that_outrun_the_link` | **No.** Its only limit, the timeout of 120 s, is unchanged at a tenth of the window. It still shows that the calls end. | Superseded. |
+| `sync_skips_the_files_of_temporary_directories_…`, renamed | **No.** The limit of 60 s is unchanged at a tenth of the window; 3 k W is 38 s. It checks its new name only through that time. | Yes: skipping by equal names is the series rule, which loses data. |
+| `data-sync/src/tests.rs`: `only_a_later_discard_of_its_series_replaces_a_deleted_version`, replaced by `a_later_temporary_file_does_not_replace_a_deleted_version` | Yes. It asserts the exact fetch list for equal classes and sizes, the hardest input. The other rows have lost their meaning. | Yes: two of its rows required the loss of `temporary_file_hides_lost_step`. |
+| `a_deleted_version_is_needed_if_its_user_creates_a_file_within_the_window`, `a_large_deleted_version_is_skipped_…` | The same assertions; only the helper's arguments changed. | No. |
+| `a_manual_snapshot_stays_pending_and_delays_sync_unless_the_origin_has_freed_it` | **Slightly weaker.** The assertions are equal, but the flags now come from the fixture's `find_missing_versions`. The production code, `Queue::find_missing_versions` and `record_unobtainable`, is not run by it. | No. The code has moved. |
+| The fixture's `change_file` | It passes `discarded: None`, so all but one test of this file run the path for operations of 0.4.0, not that for named discards. Each `Unlink` now has a context. | No. |
+| `periodic_syncs_beside_temporary_files.py` | **No.** The load is 80 s instead of 170 s, and the lag is not checked during it. A site that makes no progress until the job ends would pass, so it no longer tests its purpose: that repeated calls do not make the lag grow without bound. It is stricter in that all 80 calls must succeed. | Superseded. The old form fails (91 s after 120 s), and the new one passes. |
+| `scratch_files_delay_live_data.py` | The same for the live file (30 s). **No** for the lag: it is only checked after the job, and the run ends before the lag has peaked. | Superseded. The old form fails (84 s). The new one passed once, and once raised `TypeError` on a `null` lag under overload; the old form has the same line. |
+
+The reviewer asked for these additions:
+
+- Lower the three limits of the simulated tests to the documented 3 k W.
+- One test with the window of 30 s that asserts the documented bound during the load. I ran 256 KiB five times a second on 5 Mbit/s (k = 2.1) for 400 s, with a `sync` after each pause of 20 s.
+  The sampled lag peaked at 145 s (bound 189 s), each `sync` took 27 to 87 s, and the lag was gone 31 s after the job. So the bound holds, but 4 of 5 calls exceeded the default timeout of 60 s.

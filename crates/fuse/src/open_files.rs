@@ -87,6 +87,9 @@ impl Context {
         let result = self.mount.vfs.release_file(handle).await;
         self.mount.unread_replies.borrow_mut().remove(&handle);
         self.mount.open_file_count.send_modify(|count| *count -= 1);
+        if result.is_err() {
+            self.mount.self_calls.block_unmount(&self.mount.client).await;
+        }
         Ok(result?)
     }
 

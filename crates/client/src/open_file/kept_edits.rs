@@ -115,13 +115,24 @@ impl Buffer {
 }
 
 impl Client {
+    /// Whether any file has edits that are kept, or whose last commit has failed.
+    pub fn has_failed_edits(&self) -> bool {
+        self.list_savable_buffers().iter().any(|buffer| {
+            let has_failed = buffer.lock_state().find_error_since(0).is_some();
+            has_failed || buffer.has_kept_edits()
+        })
+    }
+
+    /// Returns once [`Self::has_failed_edits`] is false.
+    pub async fn wait_for_failed_edits(&self) {
+        while self.has_failed_edits() {
+            self.shared.open_files.commits_changed.notified().await;
+        }
+    }
+
     /// The inode that `call` renames or links. A rename gives `None` while no file has kept edits.
     pub(crate) async fn find_named_inode(&self, call: &Call, timeout: Duration) -> Result<Option<NamedInode>, Error> {
-        let table = &self.shared.open_files;
-        let has_kept_edits = || {
-            let buffers = table.list_members(&table.dirty_ids, |buffer| buffer.lock_state().is_dirty());
-            buffers.iter().any(|buffer| buffer.has_kept_edits())
-        };
+        let has_kept_edits = || self.list_savable_buffers().iter().any(|buffer| buffer.has_kept_edits());
         let lookup = match call {
             Call::Link { inode, .. } => return Ok(Some(NamedInode::File(*inode))),
             Call::Rename(rename) if has_kept_edits() => {

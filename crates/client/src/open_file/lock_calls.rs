@@ -96,7 +96,7 @@ impl Buffer {
             client.collect_job_stores(&jobs, &group.list_buffers()).await;
         }
         // Without a commit, nothing becomes visible that could depend on the stores of other jobs.
-        let collects_stores = || !is_self_granted || client.has_dirty_files();
+        let collects_stores = || !is_self_granted || !client.list_savable_buffers().is_empty();
         let had_edits = self.lock_state().is_dirty();
         let is_writer =
             is_exclusive || self.lock_state().iter_batches().any(|batch| batch.uninformed_handles.contains(&handle));

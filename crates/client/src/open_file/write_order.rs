@@ -351,13 +351,17 @@ impl Client {
         files
     }
 
+    pub(super) fn list_savable_buffers(&self) -> Vec<Rc<Buffer>> {
+        let table = &self.shared.open_files;
+        let mut buffers = table.list_members(&table.dirty_ids, |buffer| buffer.lock_state().is_dirty());
+        buffers.retain(|buffer| buffer.is_savable());
+        buffers
+    }
+
     /// In the order of their first edits.
     fn list_dirty_files(&self) -> Vec<DirtyFile> {
-        let table = &self.shared.open_files;
-        let buffers = table.list_members(&table.dirty_ids, |buffer| buffer.lock_state().is_dirty());
-        let mut files = Vec::from_iter(
-            buffers.into_iter().filter(|buffer| buffer.is_savable()).filter_map(|buffer| DirtyFile::new(buffer, self)),
-        );
+        let mut files =
+            Vec::from_iter(self.list_savable_buffers().into_iter().filter_map(|buffer| DirtyFile::new(buffer, self)));
         files.sort_by_key(|file| file.first_number);
         files
     }
@@ -387,14 +391,6 @@ impl Client {
                 buffer.wait_until(|| !buffer.has_activity(is_edit)).await;
             }
         }
-    }
-
-    pub(super) fn has_dirty_files(&self) -> bool {
-        let table = &self.shared.open_files;
-        table
-            .list_members(&table.dirty_ids, |buffer| buffer.lock_state().is_dirty())
-            .iter()
-            .any(|buffer| buffer.is_savable())
     }
 
     /// Turns the stores to `locked_buffers`, and to the mappings of `jobs`, into edits.

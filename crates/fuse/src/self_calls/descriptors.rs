@@ -14,7 +14,7 @@ use crate::nodes::NodeId;
 
 /// If the kernel has evicted the name of the directory, its lookup needs the lock of the root. The holder of that lock can be
 /// waiting for the control descriptor.
-const WALK_TIMEOUT: Duration = Duration::from_secs(2);
+pub(super) const WALK_TIMEOUT: Duration = Duration::from_secs(2);
 const OPEN_TREE_CLONE: libc::c_int = 1;
 
 /// The directory in which each open node has its id as a name. It is not listed, and its name is random.
@@ -49,7 +49,8 @@ impl ControlDirectory {
         lock_mutex(&self.detached_mount).take();
     }
 
-    fn open_by_path(&self) -> nix::Result<OwnedFd> {
+    /// `umount` fails while the result is open.
+    pub fn open_by_path(&self) -> nix::Result<OwnedFd> {
         let flags = OFlag::O_PATH | OFlag::O_DIRECTORY | OFlag::O_NOFOLLOW | OFlag::O_CLOEXEC;
         self.mount_paths.run_walk(|root| open(&root.join(&self.name), flags, Mode::empty()))
     }

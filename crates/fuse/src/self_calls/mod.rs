@@ -11,6 +11,7 @@ mod requests;
 mod run_times;
 mod shared_job;
 mod system_calls;
+mod unmount_guard;
 
 use std::cell::{Cell, RefCell};
 use std::io;
@@ -25,7 +26,7 @@ use futures_util::FutureExt;
 use nix::unistd::{SysconfVar, Whence, lseek, sysconf};
 use pandofs_runtime::{HashMap, SharedRuntime};
 use pandofs_vfs::{ControlCall, InodeLock, Kernel, KernelCall, KernelFeatures, NoControlDescriptor};
-use tokio::sync::oneshot;
+use tokio::sync::{oneshot, watch};
 
 use self::descriptors::{Access, ControlDescriptor, ControlDirectory};
 use self::pool::ThreadPool;
@@ -71,6 +72,10 @@ pub(crate) struct SelfCalls {
     lock_requests: Rc<RefCell<HashMap<NodeId, LockRequest>>>,
     lock_request_count: Cell<u64>,
     is_unreachable: Cell<bool>,
+    /// Whether the mount has left this mount namespace.
+    is_unmounted: watch::Sender<bool>,
+    /// Whether a task holds or opens the descriptor that makes `umount` fail.
+    is_unmount_blocked: Cell<bool>,
     /// One commit can change hundreds of open files.
     opener_searches: Rc<SharedJob<run_times::Openers>>,
 }
@@ -91,6 +96,8 @@ impl SelfCalls {
             lock_requests: Rc::default(),
             lock_request_count: Cell::new(0),
             is_unreachable: Cell::new(false),
+            is_unmounted: watch::Sender::default(),
+            is_unmount_blocked: Cell::new(false),
             opener_searches: Rc::default(),
         }))
     }
@@ -103,12 +110,13 @@ impl SelfCalls {
         };
         if let Err(error) = run_job(|directory| Ok(directory.create_detached_mount()?)).await {
             tracing::debug!(%error, "control descriptors will be opened by path");
-            return self
-                .is_unreachable
-                .set(run_job(|directory| directory.mount_paths.wait_for_unmount()).await.is_ok());
+            let is_unmounted = run_job(|directory| directory.mount_paths.wait_for_unmount()).await.is_ok();
+            self.is_unmounted.send_replace(is_unmounted);
+            return self.is_unreachable.set(is_unmounted);
         }
         match run_job(|directory| directory.mount_paths.wait_for_unmount()).await {
             Ok(()) => {
+                self.is_unmounted.send_replace(true);
                 last_release.await;
                 self.is_unreachable.set(true);
             }

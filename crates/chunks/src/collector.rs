@@ -32,7 +32,7 @@ use crate::lease::LEASE_DELAY;
 use crate::marker::{MarkKind, MarkPlan, MarkReport, Marker};
 use crate::placement::list_members;
 use crate::protocol::{NodeState, Reply, Request, Subtree, SweepOrder, encode_message};
-use crate::replicas::Replicas;
+use crate::replicas::{QUORUM, Replicas};
 use crate::{ChunkClient, ChunkError, SnapshotUsage};
 
 /// A snapshot of the manifests that a site refers to.
@@ -143,6 +143,11 @@ impl Collector {
     /// Tells the nodes that the site's files were checked after `poll`.
     pub async fn confirm_audit(&self, poll: &NodePoll) {
         let confirm_node = async |&(node, NodeState { incarnation, .. }): &(NodeId, NodeState)| {
+            if poll.silent_count + poll.emptied_count >= QUORUM
+                && self.replicas.membership.get_protocol_gate().is_open()
+            {
+                self.replicas.send_query(node, &Request::RecordSharedLoss { incarnation }).await?;
+            }
             self.replicas.send_query(node, &Request::ConfirmAudit { incarnation }).await
         };
         join_all(poll.nodes.iter().filter(|(_, state)| state.has_lost_data).map(confirm_node)).await;

@@ -130,10 +130,14 @@ pub enum Request {
         incarnation: u64,
         epoch: u64,
     },
-    /// Like [`Self::GetState`], but fails with [`ChunkError::Unavailable`] if `chunk` was on a disk that the node lacks. From
+    /// Like [`Self::GetState`], but fails with [`ChunkError::Unavailable`] if `chunk` can be on a disk that the node lacks. From
     /// protocol version 5 on.
     CheckMissing {
         chunk: ChunkId,
+    },
+    /// Precedes [`Self::ConfirmAudit`] if a quorum of nodes has lost data at once. From protocol version 5 on.
+    RecordSharedLoss {
+        incarnation: u64,
     },
 }
 
@@ -172,6 +176,7 @@ impl Request {
             self,
             Self::GetState
                 | Self::CheckMissing { .. }
+                | Self::RecordSharedLoss { .. }
                 | Self::ConfirmAudit { .. }
                 | Self::ListLeases { .. }
                 | Self::ListSiteLeases { .. }

@@ -18,3 +18,8 @@ Three options were rejected without a trial. Requiring every page of a complete 
 clusters whose snapshots 0.4.0 has wrongly called complete, and leaves open deleted files unprotected. Waiting for every dead node
 would stop it at most sites of 40 nodes, because pages of skipped remote versions are absent all the time. A flag for each node
 instead of a row for each chunk has no moment at which it can be cleared: a replaced disk looks like an unmounted one.
+
+The first version of the fix lost 3 of 100 files in a later run with a release build. The nodes had been killed within 5 s of the
+last saves, so the index had no checkpoint of those pages, and no row could say that they were missing. A node that starts without
+some segments now counts as possibly holding every page until an audit has ended. If a second node had lost data or was silent at that
+audit, it does so until it restarts, which the return of a disk needs anyway.

@@ -202,7 +202,7 @@ impl ChunkServer {
         match request {
             Request::Ping | Request::GetUsage | Request::GetStatus | Request::GetState | Request::ListLinks => true,
             Request::ListLeases { .. } | Request::Balance { .. } | Request::StoreEpoch { .. } => true,
-            Request::ConfirmAudit { .. } => true,
+            Request::ConfirmAudit { .. } | Request::RecordSharedLoss { .. } => true,
             Request::ListSiteLeases { site } => site.to_index() < self.layout.sites.len(),
             Request::RenewLease { subtrees, .. } => are_valid_subtrees(subtrees, MAX_HEIGHT),
             Request::StartMarking { .. }
@@ -304,7 +304,7 @@ impl ChunkServer {
             }
             Request::GetStatus => Reply::Status(self.get_status()),
             Request::ListLinks => Reply::Links(self.wan.list_link_statuses()),
-            Request::CheckMissing { chunk } if self.store.index.is_record_missing(&chunk) => {
+            Request::CheckMissing { chunk } if self.store.can_be_on_absent_disk(&chunk) => {
                 Reply::Failed(ChunkError::Unavailable)
             }
             Request::GetState | Request::CheckMissing { .. } => Reply::State(NodeState {
@@ -348,6 +348,10 @@ impl ChunkServer {
                     self.store.has_lost_data.set(false);
                     self.store.index.set_unaudited_loss(false);
                 }
+                Reply::Done
+            }
+            Request::RecordSharedLoss { incarnation } => {
+                self.store.has_shared_loss.update(|has_loss| has_loss || incarnation == self.incarnation);
                 Reply::Done
             }
             Request::StoreEpoch { .. } => {

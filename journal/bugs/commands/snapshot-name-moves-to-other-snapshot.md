@@ -6,8 +6,9 @@
 
 **Cause.** The suffix was derived at each listing.
 
-**Fix.** Each job with a snapshot event first stores the derived names. That also covers the clashes that 0.4.0 has merged.
+**Fix.** A site publishes the derived name before it removes the earlier snapshot. The first fix stored it at each site alone, and
+[the sites could then disagree](snapshot-names-are-swapped-between-sites.md).
 
-**Cost.** A site that merges the later snapshot only after the earlier one has ended shows it without a suffix.
+**Cost.** If the deleting site never had both snapshots, the later one loses its suffix.
 
 **Test.** The case.

@@ -6,6 +6,7 @@
 use pandofs_protocol::{Ownership, mode_bits};
 
 const SEARCH: u32 = 0o1;
+const READ: u32 = 0o4;
 const LIST_AND_SEARCH: u32 = 0o5;
 /// The positions of the bits for the group and for others in a mode.
 const CLASS_SHIFTS: [u32; 2] = [3, 0];
@@ -78,20 +79,44 @@ impl Guards {
 
     /// The ownership that a directory with `existing` needs before it gets the entries of one with `source`. It admits nobody whom
     /// `existing` excludes, except for the caller as its owner.
-    pub fn narrow_directory(&self, mut existing: Ownership, source: Ownership) -> Ownership {
-        if self.implies_barrier(source, LIST_AND_SEARCH) {
-            return existing;
+    pub fn narrow_directory(&self, existing: Ownership, source: Ownership) -> Ownership {
+        self.narrow_ownership(existing, source, LIST_AND_SEARCH)
+    }
+
+    /// The ownership for the copy of a file or directory that has `ownership` in a snapshot, and `live` now.
+    pub fn restrict_to_live(&self, ownership: Ownership, live: Ownership, is_directory: bool) -> Ownership {
+        let mut restricted = self.narrow_ownership(ownership, live, if is_directory { LIST_AND_SEARCH } else { READ });
+        if restricted.uid != ownership.uid {
+            restricted.mode &= !u32::from(mode_bits::SET_UID);
         }
-        for (shift, granted) in CLASS_SHIFTS.into_iter().zip(list_granted_bits(source, existing.gid)) {
-            if existing.mode >> shift & LIST_AND_SEARCH & !granted != 0 {
-                existing.mode &= !((0o7 & !granted) << shift);
+        restricted
+    }
+
+    /// Takes `bits` from the users of `ownership` to whom `limit` may not give them.
+    fn narrow_ownership(&self, mut ownership: Ownership, limit: Ownership, bits: u32) -> Ownership {
+        if self.implies_barrier(limit, bits) {
+            return ownership;
+        }
+        for (shift, granted) in CLASS_SHIFTS.into_iter().zip(list_granted_bits(limit, ownership.gid)) {
+            if ownership.mode >> shift & bits & !granted != 0 {
+                ownership.mode &= !((0o7 & !granted) << shift);
             }
         }
-        if !self.admits_user(existing.uid, source, LIST_AND_SEARCH) {
-            existing.uid = self.caller_uid;
+        if !self.admits_user(ownership.uid, limit, bits) {
+            ownership.uid = self.caller_uid;
         }
-        existing
+        ownership
     }
+}
+
+/// Whether some user can search a directory with the ownership `before`, but not with `after`, which has the same group.
+pub(super) fn revokes_search(before: Ownership, after: Ownership) -> bool {
+    before.uid != after.uid || CLASS_SHIFTS.iter().any(|shift| (before.mode & !after.mode) >> shift & SEARCH != 0)
+}
+
+/// Whether a directory with `narrowed` excludes both its group in `existing` and the other group that `source` admits.
+pub(super) fn excludes_both_groups(existing: Ownership, narrowed: Ownership, source: Ownership) -> bool {
+    existing.gid != source.gid && (existing.mode & source.mode & !narrowed.mode) >> CLASS_SHIFTS[0] & SEARCH != 0
 }
 
 /// Whether some user can list, search or change a directory with the ownership `after`, but not with `before`.

@@ -21,6 +21,8 @@ pub struct CopySource {
     pub file: TreeFile,
     /// A user can read `file` only with the search permission of each.
     pub(super) barriers: Vec<Ownership>,
+    /// The names from the root, for the source of a restoration.
+    pub(super) path: Option<Vec<Bytes>>,
 }
 
 impl AdminClient {
@@ -45,7 +47,7 @@ impl AdminClient {
         }
         let mut source = match &snapshot {
             Some(snapshot) => self.find_source_below(snapshot, directory, names).await?,
-            None => CopySource { file: self.read_live_file(directory).await?, barriers: Vec::new() },
+            None => CopySource { file: self.read_live_file(directory).await?, barriers: Vec::new(), path: None },
         };
         let live_parent = match parent {
             Some(parent) => parent,
@@ -62,7 +64,8 @@ impl AdminClient {
         snapshot: &Snapshot,
         names: &[Bytes],
     ) -> Result<Option<CopySource>, Error> {
-        ignore_absent(self.find_source_below(snapshot, Inode::ROOT, names).await)
+        let source = ignore_absent(self.find_source_below(snapshot, Inode::ROOT, names).await)?;
+        Ok(source.map(|source| CopySource { path: Some(names.to_vec()), ..source }))
     }
 
     /// Those of the entries of the live `directory`.
@@ -93,7 +96,7 @@ impl AdminClient {
         Ok(history.records.into_iter().filter_map(select_placement).collect())
     }
 
-    async fn fetch_ownership(&self, inode: Inode) -> Result<Ownership, Error> {
+    pub(super) async fn fetch_ownership(&self, inode: Inode) -> Result<Ownership, Error> {
         let reply = self.send_call(Call::GetAttributes { inode, combine_partitions: false }).await?;
         Ok(expect_reply!(reply, Attributes)?.get_ownership())
     }
@@ -117,7 +120,7 @@ impl AdminClient {
             barriers.push(attributes.get_ownership());
             barriers.extend(ignore_inaccessible(self.fetch_ownership(attributes.inode).await)?);
         }
-        Ok(CopySource { file, barriers })
+        Ok(CopySource { file, barriers, path: None })
     }
 
     /// The ancestors that `directory` has in `snapshot`, or `None` if the user cannot find them.

@@ -18,7 +18,8 @@ impl AdminClient {
     pub async fn clone_tree(&self, directory: Inode, source: &[Bytes], target: &[Bytes]) -> Result<CopyReport, Error> {
         let (name, parent_names) = target.split_last().ok_or(NamespaceError::AlreadyExists)?;
         let parent = self.resolve_names(directory, parent_names).await?;
-        self.clone_to_target(directory, source, CopyTarget { parent, name: name.clone(), existing: None }).await
+        self.clone_to_target(directory, source, CopyTarget { parent, name: name.clone(), existing: None, path: None })
+            .await
     }
 
     /// Like [`Self::clone_tree`], for a directory `target` that exists. It gets the entries and the attributes of `source`. The
@@ -33,7 +34,7 @@ impl AdminClient {
         let (existing, mut path) = (self.read_live_file(inode).await?, self.get_path(inode).await?);
         let name = path.pop().map(|component| component.name).unwrap_or_default();
         let parent = path.last().map_or(Inode::ROOT, |component| component.inode);
-        self.clone_to_target(directory, source, CopyTarget { parent, name, existing: Some(existing) }).await
+        self.clone_to_target(directory, source, CopyTarget { parent, name, existing: Some(existing), path: None }).await
     }
 
     async fn clone_to_target(

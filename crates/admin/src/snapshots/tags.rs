@@ -345,7 +345,7 @@ impl AdminClient {
         let path_ownership =
             tree.barriers.iter().fold(public, |ownership, &barrier| guards.restrict_copy(ownership, barrier));
         let existing = Some(self.read_live_file(top).await?);
-        let target = CopyTarget { parent: tags, name: Bytes::copy_from_slice(name.as_bytes()), existing };
+        let target = CopyTarget { parent: tags, name: Bytes::copy_from_slice(name.as_bytes()), existing, path: None };
         if let Some((path, cause)) =
             self.copy_tree(tree, target, ExistingNames::Keep).await?.failures.into_iter().next()
         {

@@ -5,12 +5,13 @@ use std::collections::BTreeMap;
 use bytes::Bytes;
 use pandofs_client::{Error, NamespaceError, expect_reply};
 use pandofs_protocol::{
-    AccessMask, Attributes, Call, FileKind, Inode, MAX_BATCH_FILE_COUNT, NameHash, ShardMap, Snapshot, SnapshotCall,
-    SnapshotInode, SourceFile, Xattrs,
+    AccessMask, Attributes, Call, FileKind, Inode, MAX_BATCH_FILE_COUNT, NameHash, Ownership, ShardMap, Snapshot,
+    SnapshotCall, SnapshotInode, SourceFile, Xattrs,
 };
 
 use super::SnapshotFile;
 use crate::AdminClient;
+use crate::admin_client::ignore_inaccessible;
 
 /// The directories that a traversal reads at once.
 pub(super) const DIRECTORY_CONCURRENCY: usize = 16;
@@ -150,6 +151,32 @@ impl AdminClient {
             }
         }
         Ok(children)
+    }
+
+    /// The present ownership of each of `files` that is in a snapshot, and that still exists.
+    pub(super) async fn fetch_live_ownerships(
+        &self,
+        files: impl Iterator<Item = &TreeFile>,
+    ) -> Result<BTreeMap<Inode, Ownership>, Error> {
+        let files = files.filter(|file| file.get_live_inode().is_none());
+        let mut inodes = Vec::from_iter(files.map(|file| file.attributes.inode));
+        let (shards, mut ownerships) = (ShardMap::new(&self.get_router().layout), BTreeMap::new());
+        inodes.sort_by_key(|&inode| shards.get_home_shard(inode));
+        for mut inodes in inodes.chunk_by(|&left, &right| shards.get_home_shard(left) == shards.get_home_shard(right)) {
+            while !inodes.is_empty() {
+                let results = self.read_first_files(inodes).await?;
+                for (&inode, result) in
+                    inodes.split_off(..results.len()).ok_or(Error::UnexpectedReply)?.iter().zip(results)
+                {
+                    let ownership = match result {
+                        Err(NamespaceError::AccessDenied) => self.fetch_ownership(inode).await,
+                        result => result.map(|file| file.attributes.get_ownership()).map_err(Error::from),
+                    };
+                    ownerships.extend(ignore_inaccessible(ownership)?.map(|ownership| (inode, ownership)));
+                }
+            }
+        }
+        Ok(ownerships)
     }
 
     async fn list_child_ids(&self, directory: &TreeFile) -> Result<Vec<(Bytes, FileId)>, Error> {

@@ -104,6 +104,38 @@ fn a_directory_that_another_user_has_prepared_is_narrowed_at_every_level() {
 }
 
 #[test]
+fn a_narrowing_restricts_only_the_existing_subdirectories_that_get_files() {
+    run_test(7, async |fixture| {
+        let root = AdminClient::new(&fixture.create_client(AUSTIN));
+        let script = "mkdir a/b/changed; mkdir a/b/deleted; mkdir a/c/changed; write a/b/changed/f; write a/c/changed/f; write a/c/g";
+        run_script(&fixture, &root, "", &format!("{script}; chmod a 700")).await;
+        let snapshot = root.create_snapshot("first", None).await.unwrap();
+        run_script(&fixture, &root, "", "mv a/b/deleted moved; rm a/b/changed/f; write a/c/changed/f; chmod a 755")
+            .await;
+        let report = restore_path(&root, &snapshot, &split_path("a"), ExistingNames::Replace).await;
+        assert_eq!(report.failures, []);
+        assert_eq!(report.restricted_paths, ["a/b", "a/b/changed", "a/c/changed"]);
+    });
+}
+
+#[test]
+fn only_a_restoration_in_place_reverts_a_later_chmod() {
+    run_test(8, async |fixture| {
+        let root = AdminClient::new(&fixture.create_client(AUSTIN));
+        run_script(&fixture, &root, "", "mkdir a/b; write a/b/f; write a/g; write a/h").await;
+        let snapshot = root.create_snapshot("first", None).await.unwrap();
+        run_script(&fixture, &root, "", "chmod a/b 700; chmod a/g 600").await;
+        assert_eq!(clone_path(&root, "a/.snapshot/first", "copy").await.restricted_paths, ["copy/b", "copy/g"]);
+        assert_eq!(clone_path(&root, "a/.snapshot/first/g", "file").await.restricted_paths, ["file"]);
+        restore_path(&root, &snapshot, &split_path("a"), ExistingNames::Replace).await;
+        for (parent, expected_mode) in [("copy", 0o600), ("a", 0o644)] {
+            let parent = root.resolve_path(parent.as_bytes()).await.unwrap();
+            assert_eq!(root.lookup(parent, b"g").await.unwrap().mode, expected_mode);
+        }
+    });
+}
+
+#[test]
 fn a_diff_lists_a_replaced_file_only_if_its_hard_links_differ() {
     run_test(6, async |fixture| {
         let (root, top) = (AdminClient::new(&fixture.create_client(AUSTIN)), split_path("a"));

@@ -400,6 +400,31 @@ fn concurrent_snapshots_with_one_name_are_both_kept() {
 }
 
 #[test]
+fn all_sites_keep_a_conflict_suffix_only_if_the_deleting_site_has_shown_it() {
+    for (is_merged_first, expected_name) in [(true, "name.conflict-munich"), (false, "name")] {
+        run_test(8, async |fixture| {
+            let clients = [AUSTIN, MUNICH].map(|site| fixture.create_admin(site));
+            fixture.cluster.wait_for_replication().await;
+            fixture.cluster.simulation.partition_sites(&[&[AUSTIN], &[MUNICH]]);
+            let earlier = clients[0].create_snapshot("name", None).await.unwrap();
+            fixture.sleep(Duration::from_secs(1)).await;
+            clients[1].create_snapshot("name", None).await.unwrap();
+            if is_merged_first {
+                fixture.cluster.simulation.heal_network();
+                fixture.cluster.wait_for_replication().await;
+            }
+            clients[0].delete_snapshot(&earlier).await.unwrap();
+            fixture.cluster.simulation.heal_network();
+            fixture.cluster.wait_for_replication().await;
+            for client in &clients {
+                let names = client.list_snapshots().await.unwrap().into_iter().map(|snapshot| snapshot.definition.name);
+                assert_eq!(Vec::from_iter(names), [expected_name]);
+            }
+        });
+    }
+}
+
+#[test]
 fn only_root_sees_the_retained_state_of_a_retired_site() {
     run_test(9, async |fixture| {
         let (cluster, [austin, munich]) = (&fixture.cluster, [AUSTIN, MUNICH].map(|site| fixture.create_admin(site)));

@@ -6,6 +6,8 @@ pub(crate) mod schedule;
 pub(crate) mod space;
 mod successors;
 
+use std::cell::Cell;
+use std::rc::Rc;
 use std::time::Duration;
 
 use pandofs_protocol::{
@@ -126,16 +128,27 @@ impl NamespaceService {
 
     async fn delete_snapshot(&self, user: &User, id: u64) -> SnapshotResult<Reply> {
         let (is_root, uid) = (user.is_root(), user.get_uid());
-        let choose_event = move |snapshots: Vec<Snapshot>| match snapshots
-            .into_iter()
-            .map(|snapshot| snapshot.definition)
-            .find(|each| each.id == id)
-        {
-            Some(definition) if !is_root && uid != definition.owner_uid => Err(Error::NotPermitted),
-            definition => Ok(definition.map(SnapshotEvent::Delete)),
-        };
-        self.store.change_snapshots(choose_event).await??;
-        Ok(Reply::Done)
+        loop {
+            let (store, has_renamed) = (self.store.clone(), Rc::new(Cell::new(false)));
+            let shared_has_renamed = has_renamed.clone();
+            let choose_event = move |snapshots: Vec<Snapshot>| match snapshots
+                .iter()
+                .map(|snapshot| &snapshot.definition)
+                .find(|each| each.id == id)
+            {
+                None => Ok(None),
+                Some(definition) if !is_root && uid != definition.owner_uid => Err(Error::NotPermitted),
+                Some(definition) => {
+                    let rename = store.find_snapshot_rename(&snapshots, definition);
+                    shared_has_renamed.set(rename.is_some());
+                    Ok(rename.or_else(|| Some(SnapshotEvent::Delete(definition.clone()))))
+                }
+            };
+            self.store.change_snapshots(choose_event).await??;
+            if !has_renamed.get() {
+                return Ok(Reply::Done);
+            }
+        }
     }
 
     async fn list_snapshot_statuses(&self, user: &User) -> SnapshotResult<Vec<SnapshotStatus>> {

@@ -40,7 +40,10 @@ fn choose_event(store: &Store, snapshots: &[Snapshot], has_schedule: bool) -> Op
     let (now, is_full) = (store.router.runtime.get_wall_time(), store.shards.is_out_of_space(ShardId::TOPOLOGY));
     let expired = find_expired(snapshots, now).or(list_scheduled(snapshots).next().filter(|_| is_full));
     let create = || create_due_snapshot(snapshots, store.site, now).filter(|_| has_schedule && !is_full);
-    expired.cloned().map(SnapshotEvent::Expire).or_else(|| create().map(SnapshotEvent::Create))
+    let expire = |definition: &SnapshotDefinition| {
+        store.find_snapshot_rename(snapshots, definition).unwrap_or_else(|| SnapshotEvent::Expire(definition.clone()))
+    };
+    expired.map(expire).or_else(|| create().map(SnapshotEvent::Create))
 }
 
 fn list_scheduled(snapshots: &[Snapshot]) -> impl Iterator<Item = &SnapshotDefinition> {

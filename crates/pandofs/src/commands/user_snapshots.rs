@@ -20,7 +20,7 @@ use crate::output::{escape_path, format_table, format_time, print_json, print_js
 use crate::tree_path::TreePath;
 
 const RESTRICTION_MESSAGE: &str =
-    "it has a narrower mode or another owner than its source, which is below a private directory";
+    "it has a narrower mode or another owner than its source, which is below a private directory or has become private";
 
 #[derive(Subcommand)]
 pub enum UserSnapshotCommand {

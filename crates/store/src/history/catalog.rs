@@ -39,6 +39,8 @@ pub enum SnapshotEvent {
     Delete(SnapshotDefinition),
     /// Deletes only this site's copy, so that one wrong clock does not delete them all.
     Expire(SnapshotDefinition),
+    /// Stores a name with a conflict suffix. Of several for one snapshot, the longest wins. It needs protocol version 5.
+    Rename(SnapshotDefinition),
 }
 
 impl SnapshotEvent {
@@ -56,7 +58,10 @@ impl SnapshotEvent {
 
     /// Whether other sites apply it too.
     pub(crate) fn is_published(&self) -> bool {
-        matches!(self, Self::Create(definition) | Self::Delete(definition) if definition.kind == SnapshotKind::Manual)
+        let (Self::Create(definition) | Self::Delete(definition) | Self::Rename(definition)) = self else {
+            return false;
+        };
+        definition.kind == SnapshotKind::Manual
     }
 
     pub(crate) fn get_created_kind(&self) -> Option<SnapshotKind> {
@@ -154,33 +159,54 @@ impl Shards {
         writes: &mut WriteBatch,
     ) -> Option<BTreeSet<u64>> {
         events.first()?;
-        let snapshots = self.list_snapshots();
-        let mut timestamps = BTreeMap::from_iter(snapshots.iter().map(|each| (each.definition.id, each.timestamp)));
-        // A suffix is stored before the snapshot that has the plain name can end, so that no name passes to another state.
-        let named = assign_distinct_names(snapshots.clone(), &self.router.layout.list_site_names());
-        for (snapshot, _) in named.into_iter().zip(snapshots).filter(|(named, stored)| named != stored) {
-            writes.push(create_snapshot_write(snapshot));
-        }
+        let mut snapshots =
+            BTreeMap::from_iter(self.list_snapshots().into_iter().map(|each| (each.definition.id, each)));
         for event in events {
-            let (SnapshotEvent::Create(definition)
-            | SnapshotEvent::Delete(definition)
-            | SnapshotEvent::Expire(definition)) = event;
-            let mut retained = RetainedHistory::default();
-            if matches!(event, SnapshotEvent::Create(_)) {
-                writes.push(create_snapshot_write(Snapshot { definition: definition.clone(), timestamp }));
-                retained.pins.push(timestamp);
-                timestamps.insert(definition.id, timestamp);
-            } else {
-                writes.push(Write::Delete { key: encode_snapshot_key(definition.id) });
-                timestamps.remove(&definition.id);
+            match event {
+                SnapshotEvent::Create(definition) => {
+                    let snapshot = Snapshot { definition: definition.clone(), timestamp };
+                    let mut retained = RetainedHistory::default();
+                    retained.pins.push(timestamp);
+                    writes.push(create_snapshot_write(snapshot.clone()));
+                    writes.push(create_retention_write(RetentionOwner::Snapshot(definition.id), &retained));
+                    snapshots.insert(definition.id, snapshot);
+                }
+                SnapshotEvent::Delete(SnapshotDefinition { id, .. })
+                | SnapshotEvent::Expire(SnapshotDefinition { id, .. }) => {
+                    writes.push(Write::Delete { key: encode_snapshot_key(*id) });
+                    writes.push(create_retention_write(RetentionOwner::Snapshot(*id), &RetainedHistory::default()));
+                    snapshots.remove(id);
+                }
+                SnapshotEvent::Rename(SnapshotDefinition { id, name, .. }) => {
+                    if let Some(snapshot) = snapshots.get_mut(id).filter(|each| each.definition.name.len() < name.len())
+                    {
+                        snapshot.definition.name.clone_from(name);
+                        writes.push(create_snapshot_write(snapshot.clone()));
+                    }
+                }
             }
-            writes.push(create_retention_write(RetentionOwner::Snapshot(definition.id), &retained));
         }
-        Some(timestamps.into_values().collect())
+        Some(snapshots.into_values().map(|snapshot| snapshot.timestamp).collect())
     }
 }
 
 impl Store {
+    /// The event that must precede the deletion or expiry of `removed`, so that no other of `snapshots` loses its conflict suffix.
+    /// A suffix is stored only through this published event, because a site that never holds both snapshots cannot derive it.
+    pub fn find_snapshot_rename(&self, snapshots: &[Snapshot], removed: &SnapshotDefinition) -> Option<SnapshotEvent> {
+        if removed.kind != SnapshotKind::Manual || !self.router.network.get_protocol_gate().is_open() {
+            return None;
+        }
+        let site_names = self.router.layout.list_site_names();
+        let is_kept = |snapshot: &Snapshot| snapshot.definition.id != removed.id;
+        let kept = Vec::from_iter(snapshots.iter().filter(|each| is_kept(each)).cloned());
+        let before = assign_distinct_names(snapshots.to_vec(), &site_names).into_iter().filter(is_kept);
+        let changes = before.zip(assign_distinct_names(kept, &site_names));
+        let mut renamed = changes.filter(|(before, after)| before != after).map(|(before, _)| before.definition);
+        // A site whose clock is ahead can have reused the name after its own expiry of `removed`.
+        renamed.find(|each| removed.expires_at.is_none_or(|time| each.created_at < time)).map(SnapshotEvent::Rename)
+    }
+
     /// Commits the event, if any, that `choose_event` derives from the site's snapshots, or returns its error. This node must lead
     /// the topology shard. A new snapshot has every transaction that was acknowledged before the call.
     pub async fn change_snapshots<E: 'static>(

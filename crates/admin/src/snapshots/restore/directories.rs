@@ -8,8 +8,10 @@ use bytes::Bytes;
 use pandofs_client::{Error, NamespaceError};
 use pandofs_protocol::{AttributeChanges, Call, Inode, NewEntry, Ownership, TimeUpdate, XattrMode, mode_bits};
 
+use super::files::have_equal_contents;
 use super::{ExistingNames, Target, TargetDirectory, TreeCopy};
-use crate::snapshots::access::{Guards, widens_access};
+use crate::admin_client::ignore_inaccessible;
+use crate::snapshots::access::{Guards, excludes_both_groups, revokes_search, widens_access};
 use crate::snapshots::tree::{FILE_CONCURRENCY, TreeFile};
 
 /// The mode bits that the owner needs to fill a directory.
@@ -19,6 +21,8 @@ const OPEN_DIRECTORY_MESSAGE: &str = "the directory is open to users who cannot 
     narrow it; nothing was copied into it";
 const OTHER_OWNER_MESSAGE: &str = "the directory has files that its source lacks, and an owner who may have no access to the \
     source; nothing was copied into it. Move it aside, or delete those files";
+const OTHER_GROUP_MESSAGE: &str = "the directory has files that its source lacks, and another group than its source; nothing was \
+    copied into it. Move it aside, delete those files, or give it the group of its source";
 
 pub(super) struct FilledDirectory {
     target: Target,
@@ -40,35 +44,44 @@ impl TreeCopy<'_> {
         if target.source.get_live_inode().is_some_and(|inode| self.state.borrow().top_inode == Some(inode)) {
             return self.record_refusal(target, NamespaceError::MoveIntoDescendant.into());
         }
-        let guards = self.select_guards(&mut target);
         let prepare = async {
-            Ok((self.client.list_children(&target.source).await?, self.prepare_directory(&target, &guards).await?))
+            let sources = self.client.list_children(&target.source).await?;
+            let live_ownerships = self.fetch_live_ownerships(sources.values()).await?;
+            let (guards, children) = self.select_guards(&mut target, &sources).await?;
+            Ok((self.prepare_directory(&target, &guards, children).await?, sources, live_ownerships, guards))
         };
-        let (sources, PreparedDirectory { inode, mut children, narrowed }) = match prepare.await {
-            Ok((sources, Ok(prepared))) => (sources, prepared),
-            Ok((_, Err(cause))) => return self.record_kept_target(&target, cause.into()),
-            Err(error) => return self.record_refusal(target, error),
-        };
+        let (PreparedDirectory { inode, mut children, narrowed }, sources, live_ownerships, guards) =
+            match prepare.await {
+                Ok((Ok(prepared), sources, live_ownerships, guards)) => (prepared, sources, live_ownerships, guards),
+                Ok((Err(cause), ..)) => return self.record_kept_target(&target, cause.into()),
+                Err(error) => return self.record_refusal(target, error),
+            };
         self.change_state(|state| state.top_inode = state.top_inode.or(Some(inode)));
         let source_ownership = target.source.attributes.get_ownership();
-        let bypassed_barrier = narrowed.zip(target.existing.as_ref()).and_then(|(narrowed, existing)| {
-            if narrowed.uid == existing.attributes.uid {
-                target.parent.bypassed_barrier
-            } else {
-                Some(source_ownership)
+        let (mut bypassed_barriers, mut has_new_owner) =
+            (target.parent.bypassed_barriers.clone(), target.parent.has_new_owner);
+        if let Some((existing, narrowed)) = target.existing.as_ref().zip(narrowed) {
+            has_new_owner |= narrowed.uid != existing.attributes.uid;
+            if revokes_search(existing.attributes.get_ownership(), narrowed)
+                && !bypassed_barriers.contains(&source_ownership)
+            {
+                bypassed_barriers.push(source_ownership);
             }
-        });
+        }
         let directory = Rc::new(TargetDirectory {
             parent: Some(target.parent.clone()),
             name: target.name.clone(),
             inode,
             guards: guards.with_guard(source_ownership),
-            bypassed_barrier,
+            bypassed_barriers,
+            has_new_owner,
             has_other_files: Cell::new(false),
         });
         let create_target = |(name, source)| {
             let existing = if self.existing_names == ExistingNames::Keep { None } else { children.remove(&name) };
-            Target { parent: directory.clone(), name, source, existing }
+            let mut target = Target { parent: directory.clone(), name, source, existing };
+            self.restrict_to_live(&mut target, &live_ownerships);
+            target
         };
         let targets = sources.into_iter().map(create_target).collect();
         self.run_concurrently(children, FILE_CONCURRENCY, async |child| self.remove_other(&directory, child).await)
@@ -80,26 +93,36 @@ impl TreeCopy<'_> {
         });
     }
 
-    /// The directories above do not protect a directory that an excluded owner has created, since that user can have it open.
-    fn select_guards(&self, target: &mut Target) -> Guards {
-        let no_guards = Guards::new(self.client.get_credentials().uid);
-        if let Some(barrier) = target.parent.bypassed_barrier
-            && let Some(existing) =
-                target.existing.as_ref().filter(|file| file.is_directory()).map(|file| file.attributes)
-            && existing.get_inode_number() != target.source.attributes.get_inode_number()
-            && no_guards.restrict_copy(existing.get_ownership(), barrier).uid != existing.uid
+    /// The directories above do not protect an existing directory from a user whom they admitted until now, since that user can have
+    /// it open. So it is restricted, unless the copy discloses nothing through it. In that case, this also returns its children.
+    async fn select_guards(
+        &self,
+        target: &mut Target,
+        sources: &BTreeMap<Bytes, TreeFile>,
+    ) -> Result<(Guards, Option<BTreeMap<Bytes, TreeFile>>), Error> {
+        let parent = target.parent.clone();
+        let is_exposed = |existing: &&TreeFile| existing.is_directory() && !parent.bypassed_barriers.is_empty();
+        let Some(existing) = target.existing.as_ref().filter(is_exposed) else {
+            return Ok((parent.guards.clone(), None));
+        };
+        if !widens_access(existing.attributes.get_ownership(), target.source.attributes.get_ownership())
+            && let Some(children) = ignore_inaccessible(self.client.list_children(existing).await)?
+            && sources.iter().all(|(name, source)| children.get(name).is_some_and(|child| is_disclosed(source, child)))
         {
-            self.restrict_source(target, &no_guards, &[barrier]);
-            return no_guards;
+            return Ok((parent.guards.clone(), Some(children)));
         }
-        target.parent.guards.clone()
+        let no_guards = Guards::new(self.client.get_credentials().uid);
+        self.restrict_source(target, &no_guards, &parent.bypassed_barriers);
+        Ok((no_guards, None))
     }
 
-    /// The inner error tells why the directory cannot keep the entries of its source private.
+    /// The inner error tells why the directory cannot keep the entries of its source private. `children` are those of the existing
+    /// directory, if they have been listed.
     async fn prepare_directory(
         &self,
         target: &Target,
         guards: &Guards,
+        children: Option<BTreeMap<Bytes, TreeFile>>,
     ) -> Result<Result<PreparedDirectory, &'static str>, Error> {
         let Some(existing) = target.existing.as_ref().filter(|existing| existing.is_directory()) else {
             let inode = self.place_entry(target, NewEntry::Directory { mode: OWNER_ACCESS }).await?;
@@ -107,16 +130,22 @@ impl TreeCopy<'_> {
         };
         let (inode, current, credentials) =
             (existing.attributes.inode, existing.attributes.get_ownership(), self.client.get_credentials());
-        let narrowed = guards.narrow_directory(current, target.source.attributes.get_ownership());
+        let source_ownership = target.source.attributes.get_ownership();
+        let narrowed = guards.narrow_directory(current, source_ownership);
         let new_uid = Some(narrowed.uid).filter(|&uid| uid != current.uid);
+        // With other files, the directory would stay narrowed, and so closed to its users.
+        let conflict_message = if new_uid.is_some() && !target.parent.has_new_owner {
+            Some(OTHER_OWNER_MESSAGE)
+        } else {
+            excludes_both_groups(current, narrowed, source_ownership).then_some(OTHER_GROUP_MESSAGE)
+        };
         if narrowed != current && !credentials.has_owner_rights(current.uid) {
             return Ok(Err(OPEN_DIRECTORY_MESSAGE));
-        } else if new_uid.is_some()
+        } else if let Some(message) = conflict_message
             && !self.deletes_others()
-            && target.parent.bypassed_barrier.is_none()
             && self.has_other_names(&target.source, existing).await?
         {
-            return Ok(Err(OTHER_OWNER_MESSAGE));
+            return Ok(Err(message));
         }
         let needs_owner_access = current.uid == credentials.uid && !credentials.is_root();
         let mode = narrowed.mode as u16 | if needs_owner_access { OWNER_ACCESS } else { 0 };
@@ -124,7 +153,10 @@ impl TreeCopy<'_> {
             let changes = AttributeChanges { uid: new_uid, mode: Some(mode), ..AttributeChanges::default() };
             self.client.send_attribute_changes(inode, changes).await?;
         }
-        let children = self.client.list_children(existing).await?;
+        let children = match children {
+            Some(children) => children,
+            None => self.client.list_children(existing).await?,
+        };
         Ok(Ok(PreparedDirectory { inode, children, narrowed: Some(narrowed) }))
     }
 
@@ -164,7 +196,10 @@ impl TreeCopy<'_> {
             }
             if directory.has_other_files.get() && widens_access(existing.attributes.get_ownership(), ownership) {
                 ownership = narrowed;
-                self.record_failure(&target.parent, &target.name, KEPT_ACCESS_MESSAGE.into());
+                let Ownership { uid, gid, mode } = to_plain_ownership(narrowed);
+                let cause =
+                    format!("{KEPT_ACCESS_MESSAGE}; it has the owner {uid}, the group {gid} and the mode {mode:o}");
+                self.record_failure(&target.parent, &target.name, cause);
             }
         }
         if let Err(error) = self.copy_directory_attributes(&target.source, directory.inode, ownership).await {
@@ -224,6 +259,13 @@ impl TreeCopy<'_> {
         }
         Err(NamespaceError::NotPermitted.into())
     }
+}
+
+/// Whether `existing` already shows its users all that a copy of `source` would. The entries of a directory are not compared.
+fn is_disclosed(source: &TreeFile, existing: &TreeFile) -> bool {
+    source.is_directory() && existing.is_directory()
+        || have_equal_contents(source, existing)
+            && source.attributes.get_ownership() == existing.attributes.get_ownership()
 }
 
 /// Without the mark of a tag.

@@ -29,7 +29,7 @@ impl Target {
 }
 
 /// Compares the type, the content and the extended attributes.
-fn have_equal_contents(first: &TreeFile, second: &TreeFile) -> bool {
+pub(super) fn have_equal_contents(first: &TreeFile, second: &TreeFile) -> bool {
     let (left, right) = (&first.attributes, &second.attributes);
     match first.contents.as_ref().zip(second.contents.as_ref()) {
         Some((first, second)) => (left.kind, left.device, first) == (right.kind, right.device, second),

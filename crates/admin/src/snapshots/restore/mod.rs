@@ -34,7 +34,8 @@ pub struct CopyReport {
     pub deleted_count: u64,
     /// With their causes.
     pub failures: Vec<(Bytes, String)>,
-    /// The copies that have less access than their sources, in place of the protection by a directory above those.
+    /// The copies that have less access than their sources, in place of the protection by a directory above those, or by
+    /// their present ownership.
     pub restricted_paths: Vec<Bytes>,
 }
 
@@ -55,9 +56,11 @@ struct TargetDirectory {
     name: Bytes,
     inode: Inode,
     guards: Guards,
-    /// The source of the nearest directory that was taken from an owner whom that source excludes. Such an owner can still have
-    /// the directories below it open.
-    bypassed_barrier: Option<Ownership>,
+    /// The sources of this directory and those above it whose narrowing has excluded a user. That user can still have an existing
+    /// directory below them open.
+    bypassed_barriers: Vec<Ownership>,
+    /// Whether this directory or one above it was taken from its owner.
+    has_new_owner: bool,
     /// Whether it keeps a file which is not from the source, at any depth.
     has_other_files: Cell<bool>,
 }
@@ -112,6 +115,8 @@ struct CopyState {
 struct TreeCopy<'a> {
     client: &'a AdminClient,
     existing_names: ExistingNames,
+    /// Whether it restores a path to itself, which also reverts the changes of ownership since the snapshot.
+    is_in_place: bool,
     deleted_count: Cell<u64>,
     state: RefCell<CopyState>,
 }
@@ -122,6 +127,8 @@ pub struct CopyTarget {
     /// Empty for the root.
     pub(super) name: Bytes,
     pub existing: Option<TreeFile>,
+    /// The names from the root, for the target of a restoration.
+    pub(super) path: Option<Vec<Bytes>>,
 }
 
 impl AdminClient {
@@ -132,7 +139,7 @@ impl AdminClient {
         let (inode, name) = (parent.attributes.inode, names.last().cloned().unwrap_or_default());
         let existing =
             if names.is_empty() { Some(parent) } else { self.find_live_file(inode, &names[names.len() - 1..]).await? };
-        Ok(Some(CopyTarget { parent: inode, name, existing }))
+        Ok(Some(CopyTarget { parent: inode, name, existing, path: Some(names.to_vec()) }))
     }
 
     /// Makes `target` equal to `source`. The directories above the names that stay
@@ -141,8 +148,8 @@ impl AdminClient {
     /// After an error, nothing has changed.
     pub async fn copy_tree(
         &self,
-        CopySource { file, barriers }: CopySource,
-        CopyTarget { parent, name, existing }: CopyTarget,
+        CopySource { file, barriers, path: source_path }: CopySource,
+        CopyTarget { parent, name, existing, path }: CopyTarget,
         existing_names: ExistingNames,
     ) -> Result<CopyReport, Error> {
         let guards =
@@ -152,11 +159,21 @@ impl AdminClient {
             name: Bytes::new(),
             inode: parent,
             guards,
-            bypassed_barrier: None,
+            bypassed_barriers: Vec::new(),
+            has_new_owner: false,
             has_other_files: Cell::new(false),
         });
-        let copy = TreeCopy { client: self, existing_names, deleted_count: Cell::new(0), state: RefCell::default() };
+        let is_in_place = path.is_some() && path == source_path;
+        let copy = TreeCopy {
+            client: self,
+            existing_names,
+            is_in_place,
+            deleted_count: Cell::new(0),
+            state: RefCell::default(),
+        };
+        let live_ownerships = copy.fetch_live_ownerships(iter::once(&file)).await?;
         let mut top = Target { parent: parent.clone(), name, source: file, existing };
+        copy.restrict_to_live(&mut top, &live_ownerships);
         copy.restrict_source(&mut top, &parent.guards, &barriers);
         copy.copy_all_entries(top).await;
         // The mode of a parent can deny the access to its children.
@@ -167,6 +184,7 @@ impl AdminClient {
         let mut report = CopyReport { deleted_count: copy.deleted_count.get(), ..copy.state.take().report };
         report.failures.sort();
         report.restricted_paths.sort();
+        report.restricted_paths.dedup();
         Ok(report)
     }
 }
@@ -212,11 +230,32 @@ impl TreeCopy<'_> {
         }
     }
 
+    async fn fetch_live_ownerships(
+        &self,
+        sources: impl Iterator<Item = &TreeFile>,
+    ) -> Result<BTreeMap<Inode, Ownership>, Error> {
+        self.client.fetch_live_ownerships(sources.filter(|_| !self.is_in_place)).await
+    }
+
+    /// A file in a snapshot is also protected by its present ownership, which is among `live_ownerships`.
+    fn restrict_to_live(&self, target: &mut Target, live_ownerships: &BTreeMap<Inode, Ownership>) {
+        let (source, guards) = (&target.source, &target.parent.guards);
+        if let Some(&live) = live_ownerships.get(&source.attributes.inode) {
+            let restricted = guards.restrict_to_live(source.attributes.get_ownership(), live, source.is_directory());
+            self.set_source_ownership(target, restricted);
+        }
+    }
+
     /// Gives the source of `target` the ownership that replaces the protection by `barriers`.
     fn restrict_source(&self, target: &mut Target, guards: &Guards, barriers: &[Ownership]) {
+        let original = target.source.attributes.get_ownership();
+        let restricted = barriers.iter().fold(original, |ownership, &barrier| guards.restrict_copy(ownership, barrier));
+        self.set_source_ownership(target, restricted);
+    }
+
+    fn set_source_ownership(&self, target: &mut Target, restricted: Ownership) {
         let (attributes, credentials) = (&mut target.source.attributes, self.client.get_credentials());
         let original = attributes.get_ownership();
-        let restricted = barriers.iter().fold(original, |ownership, &barrier| guards.restrict_copy(ownership, barrier));
         // The mode of a symlink has no effect.
         if restricted == original || attributes.kind == FileKind::Symlink {
             return;

@@ -136,6 +136,19 @@ fn only_a_restoration_in_place_reverts_a_later_chmod() {
 }
 
 #[test]
+fn a_restoration_adds_no_link_to_a_file_that_has_left_its_target() {
+    run_test(9, async |fixture| {
+        let root = AdminClient::new(&fixture.create_client(AUSTIN));
+        run_script(&fixture, &root, "", "mkdir a; write a/f; ln a/f a/g").await;
+        let snapshot = root.create_snapshot("first", None).await.unwrap();
+        run_script(&fixture, &root, "", "mv a/g moved").await;
+        restore_path(&root, &snapshot, &split_path("a"), ExistingNames::Replace).await;
+        assert_eq!(root.lookup(Inode::ROOT, b"moved").await.unwrap().link_count, 1);
+        assert_eq!(root.resolve_path(b"a/f").await.unwrap(), root.resolve_path(b"a/g").await.unwrap());
+    });
+}
+
+#[test]
 fn a_diff_lists_a_replaced_file_only_if_its_hard_links_differ() {
     run_test(6, async |fixture| {
         let (root, top) = (AdminClient::new(&fixture.create_client(AUSTIN)), split_path("a"));

@@ -46,7 +46,7 @@ impl TreeCopy<'_> {
             &Attributes { inode, link_count: 2.., .. } => {
                 self.change_state(|state| state.links.entry(inode).or_default().push(target))
             }
-            _ if target.existing.is_some() => drop(self.copy_file(target, 1).await),
+            _ if target.existing.is_some() => drop(self.copy_file(target, 1, 1).await),
             _ => match target.to_copy() {
                 Ok(copy) => creations.borrow_mut().push((target, copy)),
                 Err(error) => self.record_refusal(target, error),
@@ -77,7 +77,7 @@ impl TreeCopy<'_> {
 
     /// `targets` are names of one source file.
     pub(super) async fn copy_links(&self, mut targets: Vec<Target>) {
-        let source_inode = targets[0].source.attributes.inode;
+        let (source_inode, target_count) = (targets[0].source.attributes.inode, targets.len());
         let mut existing_inodes = Vec::from_iter(targets.iter().filter_map(Target::get_existing_inode));
         existing_inodes.sort_unstable();
         let count_names = |target: &Target| {
@@ -88,12 +88,12 @@ impl TreeCopy<'_> {
             };
             find_index(Inode::le) - find_index(Inode::lt)
         };
-        targets.sort_by_cached_key(|target| !self.can_keep_file(target, count_names(target)));
+        targets.sort_by_cached_key(|target| !self.can_keep_file(target, count_names(target), target_count));
         for target in targets.into_iter().take_while(|_| !self.is_stopped()) {
             match self.change_state(|state| state.linked_inodes.get(&source_inode).copied()) {
                 None => {
                     let name_count = count_names(&target);
-                    let inode = self.copy_file(target, name_count).await;
+                    let inode = self.copy_file(target, name_count, target_count).await;
                     self.change_state(|state| state.linked_inodes.extend(inode.map(|inode| (source_inode, inode))));
                 }
                 inode if inode == target.get_existing_inode() => {}
@@ -106,9 +106,10 @@ impl TreeCopy<'_> {
         }
     }
 
-    /// Returns the inode that stands for the source. `name_count` names of the existing file are targets of that source.
-    async fn copy_file(&self, target: Target, name_count: usize) -> Option<Inode> {
-        if self.can_keep_file(&target, name_count) {
+    /// Returns the inode that stands for the source. `name_count` names of the existing file are among the `target_count`
+    /// targets of that source.
+    async fn copy_file(&self, target: Target, name_count: usize, target_count: usize) -> Option<Inode> {
+        if self.can_keep_file(&target, name_count, target_count) {
             return target.get_existing_inode();
         }
         let result = async {
@@ -133,13 +134,14 @@ impl TreeCopy<'_> {
     }
 
     /// Whether the existing file is what a copy would be. It can have a name outside the target only if the source had that too.
-    fn can_keep_file(&self, Target { source, existing, .. }: &Target, name_count: usize) -> bool {
+    fn can_keep_file(&self, Target { source, existing, .. }: &Target, name_count: usize, target_count: usize) -> bool {
         let Some(existing) = existing.as_ref().filter(|existing| have_equal_contents(existing, source)) else {
             return false;
         };
         let (actual, expected) = (&existing.attributes, &source.attributes);
         let has_expected_links = actual.link_count as usize == name_count
-            || actual.inode == expected.inode && actual.link_count <= expected.link_count;
+            || actual.inode == expected.inode
+                && actual.link_count as usize + target_count <= expected.link_count as usize + name_count;
         has_expected_links && actual.mtime == expected.mtime && self.has_copied_ownership(actual, expected)
     }
 

@@ -1,0 +1,72 @@
+# The decay under sustained load
+
+**The decay is smaller, and has not ended.** The changes below save 4% of the CPU, and store 32% more.
+
+## Problem
+
+Five sites of three nodes on one 32-core machine, with 15,000 calls a second each: the rate of 0.4.0 falls and its latency rises for as long as the load
+lasts. 0.3.0 held that rate for 60 s. Benchmarks of 6 to 15 s had hidden it, because recovery points retain all history for 30 to 60 s. Profiles gave two causes:
+
+1. Compaction rewrote retained history. A collection merged all runs of a family, and overwritten headers started merges that freed few of the bytes that they rewrote.
+2. A merge step over 256 KiB became an installed run. Busy processors make cuts large, and the runs then slowed local reads.
+
+## Decisions
+
+- **A collection merges only the oldest runs:** as many as maximize three times the dropped rows minus the rows read. Runs are roughly in time order, so retained history
+  stays where it is. Garbage counts only if no newer run overlaps it in time, so that no merge repeats for ever. The trigger and the format are unchanged.
+- **The filter folds the deltas before such an overlap.** Otherwise the header of a busy directory would never be folded.
+- **The rules for garbage and for size count the history files that a merge of rows rewrites.**
+- **A step becomes a run only while merges write over 8 times as much to the shard as local calls.** Five equal sites give 4. A token bucket smooths the ratio.
+  A partial cut is no sign of a backlog, because overload causes it too.
+
+## Options for compaction
+
+One node's checkpoints were recorded for 130 s (two sites, two shards, 6,000 calls a second, a write buffer of 16 MiB), and replayed without threads.
+They had 5.1 million history rows. The counts are deterministic. The CPU is of one replay on a busy machine, and includes the checkpoints.
+
+| Policy | Rows that compaction reads, millions | Of them history | CPU, s | Mean stored, MiB | Mean files |
+|---|---|---|---|---|---|
+| No history rows | 7.2 | 0 | 3.2 | 35 | 44 |
+| No compaction | 0 | 0 | 2.6 | 276 | 959 |
+| 0.4.0 | 27.6 | 20.1 | 12.8 | 91 | 62 |
+| **Chosen** | 18.3 | 11.6 | 8.5 | 109 | 80 |
+| Also collect once half of the oldest runs is garbage | 20.1 | 12.6 | 9.3 | 105 | 80 |
+| No second merge by size below 16 runs | 19.4 | 12.5 | 8.8 | 109 | 86 |
+| The same below 24 runs | 16.5 | 9.9 | 7.8 | 110 | 88 |
+| No compression | 18.3 | 11.6 | 7.2 | 154 | 80 |
+| Compression from 1 MiB on | 18.3 | 11.6 | 8.5 | 106 | 80 |
+| Half as many checkpoints | 13.7 | 8.9 | 7.5 | 116 | 73 |
+
+Each variant is added to the chosen policy. That policy reads a history row 2.3 times, against 3.9. Two reads are the least while files are compressed: one to merge and
+compress the row, and one to drop it. The limit of 24 runs was rejected because event loops probe each run, and a long partition would keep the tables at that limit.
+
+## Five sites
+
+`metadata --rate 15000 --duration 90 --directories 20000 --shared-entries 30000` on tmpfs, in two series of three runs that alternated with 0.4.0. All were verified.
+Two runs of 0.4.0 are left out, because their processors waited for the host for 9% and 17% of their CPU time. They completed 11,080 and 8,720 calls a second.
+
+| | Completed per second | Local p99, s | Visibility p99, s | CPU, µs | Stored at the peak, GiB | Stored at the end, GiB |
+|---|---|---|---|---|---|---|
+| 0.4.0, first series | 13,690; 13,930 | 6.9; 6.3 | 5.8; 5.9 | 399; 399 | 13.8; 14.0 | 8.2; 8.6 |
+| **Chosen** | 14,150; 13,790; 14,060 | 4.6; 6.7; 5.4 | 5.5; 5.5; 5.8 | 373; 391; 383 | 17.5; 16.2; 16.6 | 11.6; 10.6; 11.1 |
+| 0.4.0, second series | 14,190; 13,150 | 4.5; 10.5 | 6.7; 6.2 | 388; 421 | 15.2; 13.7 | 9.5; 8.7 |
+| Chosen, with twice the write buffer | 13,930; 14,810; 13,920 | 5.4; 1.0; 6.2 | 6.0; 4.6; 5.8 | 362; 345; 366 | 18.2; 16.7; 18.9 | 11.2; 14.4; 12.3 |
+
+Only the CPU and the stored bytes differ by more than the runs of 0.4.0 do. The two changes were not timed separately. In three of the six runs of 0.4.0, and in four
+of the six others, between one and four calls timed out.
+
+The last row also appended equal key heads to an index without a search. It was not kept: it did not end the decay either, and the largest process grew from 1,050 to 1,330 MiB.
+Its counters show that no row was installed in a run, against 320,000 to 405,000 a second at a site of 0.4.0. With it, `catch-up --backlog 1500000 --rate 3000 --shared-entries 30000`
+converged in 4.2 to 5.3 s, against 4.9 s, with a local p99 of 104 to 136 ms, against 88 ms.
+
+## What stands in the way
+
+- **Merges wait.** Late in the runs of the second series, a site finished one merge a second. The topology shard waited for locks for 53% to 58% of the time, and worked for 9% to 11%, with
+  either build. The lag then lowers the rate of local calls.
+- **The machine is full.** 75,000 calls a second at 383 µs need 29 of the 32 cores, without the clients.
+- **History still costs** more in the engine than the rows themselves: 8.5 against 3.2 s in the replay. A policy can save little more. Fewer history rows would: 28% of them are deltas
+  of directory headers, and all are retained for the whole window.
+
+## Wrong guess
+
+I expected a third less work in the engine, and no installed runs, to end the decay. Compaction was only about a sixth of the nodes' CPU.

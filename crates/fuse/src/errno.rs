@@ -50,6 +50,8 @@ impl From<VfsError> for Failure {
             VfsError::OutdatedNode => Errno::ESTALE,
             VfsError::RefusedReadAhead => return Errno::EIO.into(),
             VfsError::AmbiguousWrite | VfsError::AmbiguousTruncation => Errno::EINTR,
+            // After `ENOSYS`, the kernel would send no further copy.
+            VfsError::UnalignedCopy => Errno::EOPNOTSUPP,
             VfsError::NoSuchOffset => Errno::ENXIO,
             VfsError::RetiredNode | VfsError::StaleSize | VfsError::ZeroedWrite | VfsError::UncertainStores => {
                 Errno::EIO

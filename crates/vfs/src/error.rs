@@ -18,13 +18,16 @@ pub enum Error {
     #[error("another mount has changed the size during the write, so the kernel can have zeroed its data; repeat it")]
     ZeroedWrite,
     #[error(
-        "a store to a mapping can have been lost beside a truncation, a write or a direct read of its page; repeat the stores"
+        "a store to a mapping can have been lost beside a truncation, a write, a copy or a direct read of its page; repeat the stores"
     )]
     UncertainStores,
     #[error("the write can be an append at a size that another mount has changed, and would miss the end; repeat it")]
     AmbiguousWrite,
     #[error("the truncation can be the kernel's own after a failed write, and would undo other writes; repeat it")]
     AmbiguousTruncation,
+    /// The kernel does not report it, and copies by reads and writes.
+    #[error("the range of the copy shares a page with other bytes, whose stores the kernel would discard")]
+    UnalignedCopy,
     /// The kernel does not report it, and asks again for the pages that it needs.
     #[error("the read-ahead keeps pages locked for which another call waits")]
     RefusedReadAhead,

@@ -22,6 +22,7 @@
 //! | K17 | If a node can be mapped, it raises the kernel's size by a call that zeroes no page, before fills and `fallocate`. While the kernel can still zero a page from an earlier size, data beyond that size waits, or else write-backs ignore its zeros and make `fsync` fail: see `node::zeroed_bytes`. |
 //! | K18 | If pages can have been dropped during a direct read into a shared mapping, it also writes the data through that mapping: see `node::mapping_changes`. |
 //! | K19 | It decides whether a write is an append once it has the delegation, and ignores the kernel's truncation after a failed write: see `node::outdated_sizes`. |
+//! | K20 | If a mapping can be in use, it leaves a copy that shares a page with other bytes to the kernel's reads and writes. Otherwise the first fill of that page waits for the end of the copy, or else makes `fsync` fail: see `node::copies`. |
 //!
 //! # The order of waits
 //!

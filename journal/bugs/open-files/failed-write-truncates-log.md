@@ -9,4 +9,4 @@ Found by a model tester.
 - **Fix.** A truncation has no effect if it follows a failed write of its thread, is to a size that the kernel can have had, and the thread is not
   known to be in `ftruncate`.
 - **Cost.** Such an `ftruncate` by a thread that the mount may not trace [fails once](rollback-of-failed-write-is-ignored.md).
-- **Test.** `tests/cases/uring_append_overwrites_append_of_own_mount.py`.
+- **Test.** `tests/cases/uring_append_overwrites_append_of_own_mount.py`, and `failed_direct_write_truncates_file.py`, in which a quota refuses the write.

@@ -208,6 +208,16 @@ impl Descriptor {
 
     /// `copy_file_range` into this file. It drops the pages that it overlaps, without a further write-back.
     pub async fn copy_range(&self, source: &Self, source_offset: u64, offset: u64, length: u64) -> Result<u64, Error> {
+        match self.send_copy(source, source_offset, offset, length).await {
+            Err(Error::UnalignedCopy) => {
+                let data = source.read_at(source_offset, length as usize).await?;
+                self.write_at(offset, &data).await.map(|()| data.len() as u64)
+            }
+            result => result,
+        }
+    }
+
+    async fn send_copy(&self, source: &Self, source_offset: u64, offset: u64, length: u64) -> Result<u64, Error> {
         let (mount, inode) = (&self.mount, &self.inode);
         let source_lock = source.inode.lock.lock().await;
         source.inode.start_write_backs(mount).await;

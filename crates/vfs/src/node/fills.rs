@@ -98,7 +98,7 @@ impl Node {
         length: usize,
         is_read_ahead: bool,
     ) -> Result<Bytes, Error> {
-        let mut has_waited_for_zeroing = false;
+        let (mut has_waited_for_zeroing, mut has_waited_for_copy) = (false, false);
         // That truncation drops the page as soon as it has data. The access overlaps it, as it can on a local disk.
         let update_count = self.get_state().size.get_started_update_count();
         let allows_short_fill = |state: &NodeState| {
@@ -129,9 +129,14 @@ impl Node {
                 self.delay_fill(end).await;
             } else if self.needs_size_raise() && !self.has_zeroing_before(u64::MAX) {
                 self.raise_kernel_size().await;
+            } else if self.may_lose_stores(&(offset..end)) && !std::mem::replace(&mut has_waited_for_copy, true) {
+                self.delay_partial_page_fill(&(offset..end), is_read_ahead).await?;
             } else if !delay.is_zero() {
                 self.get_runtime().sleep(delay).await;
             } else {
+                if self.may_lose_stores(&(offset..end)) {
+                    self.report_uncertain_stores();
+                }
                 self.record_filled_data(&(offset..end));
                 return Ok(data);
             }

@@ -1,5 +1,6 @@
 //! The driver of a node that has handles. It applies events to the node's state, and waits for it and for the kernel.
 
+mod copies;
 pub mod edits;
 mod fills;
 mod invalidation;

@@ -21,7 +21,7 @@ pub const ZEROING_TIMEOUT: Duration = Duration::from_millis(50);
 /// Longer, so that a fill for which the zeroing waits gives up first. An edit can block the zeroing too.
 const EDIT_TIMEOUT: Duration = Duration::from_millis(250);
 /// A lock call or an `open` blocks no zeroing, but a fill of remote data can.
-const LOCK_TIMEOUT: Duration = Duration::from_secs(5);
+pub const LOCK_TIMEOUT: Duration = Duration::from_secs(5);
 /// A raise sets the size, and can then wait for the page of a fill. The size is read back at this interval.
 const RAISE_CHECK_INTERVAL: Duration = Duration::from_millis(1);
 
@@ -92,7 +92,7 @@ impl Node {
         });
     }
 
-    async fn wait_for_inode_lock(&self) {
+    pub(super) async fn wait_for_inode_lock(&self) {
         if self.is_in_use()
             && let Ok(_inode_lock) = self.mount.kernel.lock_inode(self.id).await
         {

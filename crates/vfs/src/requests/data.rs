@@ -91,8 +91,11 @@ impl Vfs {
         let (source, target) = (self.use_handle(source)?, self.use_handle(target)?);
         target.set_editing_user(caller);
         let _copy = target.node.start_activity(Activity::Copy);
+        // The caller has the inode lock, so the previous copy has ended.
+        target.node.apply_size_event(SizeEvent::PartialPageDropExpected { offsets: [None; 2] });
         let source_size = wait_for_source(caller, &target, source.prepare_direct_read()).await?.size;
         let length = length.min(source_size.saturating_sub(source_offset)).min(MAX_COPY_BYTES);
+        target.node.check_copy_range(target.id, &(target_offset..target_offset + length))?;
         let snapshot = source.file.read_snapshot(&(source_offset..source_offset + length))?;
         let (mut position, end) = (source_offset, source_offset + length);
         let get_target_offset = |position: u64| target_offset + (position - source_offset);
@@ -135,6 +138,7 @@ impl Vfs {
             Err(error) if position == source_offset => return Err(error),
             _ => target.sync_synchronous_edit(target_offset).await?,
         }
+        target.node.finish_copy(target.id, &(target_offset..get_target_offset(position)))?;
         Ok(position - source_offset)
     }
 

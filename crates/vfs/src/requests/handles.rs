@@ -105,6 +105,9 @@ impl Vfs {
         node.add_handle(&handle);
         handle.file.attach_cache(node.clone(), id.is_mappable()).await;
         node.drop_outdated_pages().await;
+        if id.is_mappable() {
+            node.wait_for_answered_copy().await;
+        }
         handle
     }
 

@@ -4,6 +4,8 @@
 //! further append. So a reply repeats the kernel's size while a write is about to raise it (K9a), and nothing raises the
 //! size while a size update is running (K9b).
 
+use std::ops::Range;
+
 use super::UNKNOWN_THREAD;
 
 /// The kernel can continue a `writev` after a request of this length, because each buffer counts as one of 256 pages.
@@ -34,6 +36,10 @@ pub enum SizeEvent {
     },
     /// After the next reply, the owner of the inode lock drops pages like a truncation.
     PageDropExpected,
+    /// The pages at these offsets are among them, and have bytes outside the range of its call.
+    PartialPageDropExpected {
+        offsets: [Option<u64>; 2],
+    },
     /// The file has become shorter, and the mount has no control descriptor.
     ShrunkWithoutUpdate,
     /// After the next reply, the owner of the inode lock can zero the pages from `size` on.
@@ -82,6 +88,7 @@ pub struct SizeState {
     /// The value of `started_update_count` when the size last became stale.
     invalidated_at: u64,
     may_truncation_continue: bool,
+    partial_page_offsets: [Option<u64>; 2],
     /// The kernel's size can be too large, and the mount can neither read nor lower it.
     is_unverified: bool,
 }
@@ -109,6 +116,7 @@ impl SizeState {
                 self.may_truncation_continue = true;
             }
             SizeEvent::PageDropExpected => self.may_truncation_continue = true,
+            SizeEvent::PartialPageDropExpected { offsets } => self.partial_page_offsets = offsets,
             SizeEvent::ShrunkWithoutUpdate => self.is_unverified = true,
             SizeEvent::ZeroingExpected { size } => self.zeroing_size = Some(size),
             SizeEvent::RequestArrived { thread } => {
@@ -154,7 +162,7 @@ impl SizeState {
     }
 
     fn end_call(&mut self) {
-        (self.zeroing_size, self.may_truncation_continue) = (None, false);
+        (self.zeroing_size, self.may_truncation_continue, self.partial_page_offsets) = (None, false, [None; 2]);
         // The call can have changed a stale size after a running query has read it.
         self.generation += u64::from(self.unfinished_thread.take().is_some() && self.is_stale);
         if std::mem::take(&mut self.is_forced) {
@@ -169,6 +177,11 @@ impl SizeState {
     /// Whether the kernel would pad a short fill only beyond its size.
     pub fn allows_short_fill(&self) -> bool {
         !self.is_unbounded
+    }
+
+    /// Whether a copy that is not known to have ended can drop a page in `range` that it overlaps only in part.
+    pub fn may_drop_partial_page(&self, range: &Range<u64>) -> bool {
+        self.partial_page_offsets.iter().flatten().any(|offset| range.contains(offset))
     }
 
     pub fn has_shrunk(&self) -> bool {

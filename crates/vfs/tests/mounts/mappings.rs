@@ -1,8 +1,12 @@
 //! Shared writable mappings.
 
-use futures_util::future::join_all;
+use std::rc::Rc;
+use std::time::Duration;
+
+use futures_util::future::{LocalBoxFuture, join, join_all};
 use pandofs_client::Inode;
-use pandofs_vfs::fake::PAGE_BYTES;
+use pandofs_vfs::Error;
+use pandofs_vfs::fake::{Descriptor, FakeMount, PAGE_BYTES};
 
 use crate::fixture::*;
 
@@ -98,6 +102,89 @@ fn write_and_store_to_one_page_keep_each_other() {
             fixture.repeat_during(write, store).await;
             mapped.sync().await.unwrap();
             assert_eq!(fixture.read_saved_content().await, [&[store_count][..], &[1; 199]].concat());
+        });
+    }
+}
+
+/// Copies 64 bytes through `target` into a file of one page, of which `increment` changes another byte 40 times. The kernel
+/// drops the page 50 ms after the reply. Returns the error of `increment`, without which no store may be lost.
+async fn race_copy_with_stores(
+    fixture: &Fixture,
+    mount: &Rc<FakeMount>,
+    target: &Descriptor,
+    (copy_offset, store_offset): (u64, u64),
+    increment: LocalBoxFuture<'_, Result<(), Error>>,
+) -> Result<(), Error> {
+    Box::pin(mount.get_client().create_file(Inode::ROOT, b"source", 0o644, &[7; 64])).await.unwrap();
+    let source = mount.open_file(100, b"source", READ).await.unwrap();
+    mount.set_zeroing_delay(Duration::from_millis(50));
+    let (copied, incremented) = join(Box::pin(target.copy_range(&source, 0, copy_offset, 64)), increment).await;
+    assert_eq!(copied, Ok(64));
+    incremented?;
+    target.sync().await.unwrap();
+    let mut expected = [0; 200];
+    expected[copy_offset as usize..][..64].fill(7);
+    expected[store_offset as usize] = 40;
+    assert_eq!(fixture.read_saved_content().await, expected);
+    Ok(())
+}
+
+async fn increment_byte(fixture: &Fixture, mapped: &Descriptor, offset: u64) -> Result<(), Error> {
+    for _ in 0..40 {
+        assert!(mapped.store_byte(offset, |count| count + 1).await.unwrap());
+        fixture.cluster.administrator.runtime.sleep(Duration::from_millis(5)).await;
+    }
+    mapped.sync().await
+}
+
+/// The offsets of a copy, and of a store before or after it.
+const COPY_AND_STORE_OFFSETS: [(u64, u64); 2] = [(64, 0), (0, 100)];
+
+#[test]
+fn copy_keeps_stores_to_other_bytes_of_its_pages() {
+    for offsets in COPY_AND_STORE_OFFSETS {
+        run_test(&[0; 200], async |fixture| {
+            let mount = fixture.create_mount(AUSTIN);
+            let mapped = fixture.open_file(&mount, READ_WRITE).await;
+            mapped.load_bytes(0, 1).await.unwrap();
+            let increment = increment_byte(&fixture, &mapped, offsets.1);
+            assert_eq!(race_copy_with_stores(&fixture, &mount, &mapped, offsets, Box::pin(increment)).await, Ok(()));
+        });
+    }
+}
+
+#[test]
+fn copy_keeps_stores_of_a_mapping_that_is_opened_meanwhile() {
+    for offsets in COPY_AND_STORE_OFFSETS {
+        for delay in [0, 1, 35].map(Duration::from_millis) {
+            run_test(&[0; 200], async |fixture| {
+                let mount = fixture.create_mount(AUSTIN);
+                let target = fixture.open_file(&mount, WRITE).await;
+                let increment = async {
+                    fixture.cluster.administrator.runtime.sleep(delay).await;
+                    increment_byte(&fixture, &fixture.open_file(&mount, READ_WRITE).await, offsets.1).await
+                };
+                assert_eq!(
+                    race_copy_with_stores(&fixture, &mount, &target, offsets, Box::pin(increment)).await,
+                    Ok(())
+                );
+            });
+        }
+    }
+}
+
+#[test]
+fn first_store_through_the_handle_of_a_copy_is_saved_or_reported() {
+    for delay in [0, 1, 35].map(Duration::from_millis) {
+        run_test(&[0; 200], async |fixture| {
+            let mount = fixture.create_mount(AUSTIN);
+            let mapped = fixture.open_file(&mount, READ_WRITE).await;
+            let increment = async {
+                fixture.cluster.administrator.runtime.sleep(delay).await;
+                increment_byte(&fixture, &mapped, 0).await
+            };
+            let result = race_copy_with_stores(&fixture, &mount, &mapped, (64, 0), Box::pin(increment)).await;
+            assert!(matches!(result, Ok(()) | Err(Error::UncertainStores)), "fsync gives {result:?}");
         });
     }
 }

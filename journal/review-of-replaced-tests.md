@@ -244,3 +244,10 @@ The reviewer asked for these additions:
 - Lower the three limits of the simulated tests to the documented 3 k W.
 - One test with the window of 30 s that asserts the documented bound during the load. I ran 256 KiB five times a second on 5 Mbit/s (k = 2.1) for 400 s, with a `sync` after each pause of 20 s.
   The sampled lag peaked at 145 s (bound 189 s), each `sync` took 27 to 87 s, and the lag was gone 31 s after the job. So the bound holds, but 4 of 5 calls exceeded the default timeout of 60 s.
+
+## Two further cases that changed for 0.5.0
+
+| Case | Change | Review |
+|---|---|---|
+| `outage_fences_only_mapping` | The `write` precedes the outage of 16 s, where it followed it. The assertions are the same | By a model that did not write it: the old case required an edit under a delegation that may have ended, which is now forbidden. It is as strict for the mapping |
+| `returned_node_verifies_accepted_loss` | A backup from before a restart is now refused at once, so the old set-up ended in `EROFS`. The backup is now of paused nodes, and a refusal counts as right, since the site has lost a write | Not reviewed. It is weaker: only about half of the runs get past the refusal, and the cause of that variation was not traced |

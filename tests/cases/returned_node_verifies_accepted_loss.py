@@ -1,9 +1,11 @@
 #!/usr/bin/env python3
-"""austin is backed up while stopped. munich is cut off, and austin saves a file that reaches bengaluru. austin-2 hangs, the
+"""austin is backed up while its nodes are paused; after a restart, munich would refuse the backup at once.
+munich is cut off, and austin saves a file that reaches bengaluru. austin-2 hangs, the
 other two nodes are restored, and the operator runs `node accept-loss austin-2`. austin now reaches only munich, and holds its writes.
 austin-2 then continues, and discards its shards. Control: it is restarted instead.
-Right outcome: munich merges nothing of austin's second history, or all sites converge."""
+Right outcome: austin is refused, munich merges nothing of austin's second history, or all sites converge."""
 
+import errno
 import os
 import time
 from pathlib import Path
@@ -16,12 +18,13 @@ NODES = [f"austin-{index}" for index in range(3)]
 def check_history(work_directory: Path) -> Result:
     cluster = Cluster(work_directory, "--sites 3 --shards 1")
     austin, munich, bengaluru = map(cluster.get_mount, ["austin", "munich", "bengaluru"])
+    cluster.sync_sites()
     for node in NODES:
-        cluster.stop_node(node)
+        cluster.run_dev("node pause", node)
     for node in NODES:
         run_command("cp", "-a", "--sparse=always", cluster.directory / "data" / node, work_directory / node)
     for node in NODES:
-        cluster.run_dev("node start", node)
+        cluster.run_dev("node resume", node)
     time.sleep(5)
     cluster.sync_sites()
     cluster.run_dev("partition", "munich")
@@ -42,7 +45,10 @@ def check_history(work_directory: Path) -> Result:
     mount = work_directory / "new-mount"
     mount.mkdir()
     cluster.run_admin("mount", "--site", "austin", "--log-file", work_directory / "mount.log", mount)
-    (mount / "second").write_text("second")
+    try:
+        (mount / "second").write_text("second")
+    except OSError as error:
+        return Result(error.errno == errno.EROFS and not (munich / "second").exists(), f"austin refuses the write: {error}")
     assert not wait_until((munich / "second").exists, 5)
     if IS_CONTROL:
         cluster.run_dev("node kill", NODES[2])

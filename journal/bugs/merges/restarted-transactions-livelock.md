@@ -13,6 +13,10 @@ Found by a model tester.
 - **Cost.** A transaction that has waited for a merge gives up sooner on an earlier lock that is busy too.
 - **Test.** `tests/cases/racing_creates_of_one_log_livelock.py`.
 
+Those three runs had misled us: with more processors the case still stalled for 10 s, for a
+[second cause](../open-files/refreshes-wait-for-each-other.md). So the gain of this change alone is not shown. The tester's trace of
+unanswered creates, and the inverted order, are its evidence.
+
 Letting holders of locks overtake waiters without any was rejected without a trial: first attempts would starve the restarted
 ones, and telling them apart needs a new message. Giving up at once, not after a quarter, could starve a call that needs one lock
 of a merge and one hot lock.

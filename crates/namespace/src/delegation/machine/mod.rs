@@ -377,10 +377,9 @@ impl Machine {
         self.watches.list_refreshes(inode, true).filter(|&(holder, _)| Some(holder) != reader).collect()
     }
 
-    /// Whether `holder` has not served a refresh of `inode`.
+    /// Whether `holder` has not served a refresh of `inode`. It serves them concurrently, so the last can end before an earlier one.
     pub fn is_refreshing(&self, inode: Inode, holder: HolderId) -> bool {
-        let mut recalls = self.watches.list_refreshes(inode, false);
-        recalls.any(|(other, sequence)| other == holder && self.sessions.is_pending(holder, sequence))
+        self.watches.list_holder_recalls(inode, holder).any(|sequence| self.sessions.is_pending(holder, sequence))
     }
 
     /// Returns `None` once each of `recalls` is served, or its watcher has stopped.

@@ -259,3 +259,18 @@ fn a_reader_passes_a_silent_holder_with_mappings_only_after_its_eviction() {
     fixture.send_event(Event::RowApplied(FILE, None));
     assert_eq!(fixture.send_event(Event::Read(read)), Decision::Proceed);
 }
+
+#[test]
+fn a_watcher_is_refreshing_until_it_has_served_its_earlier_refreshes_too() {
+    let (mut fixture, watcher) = (Fixture::new(false), HolderId(2));
+    fixture.watch_file(FILE, watcher, 1);
+    let sequences = [(); 2].map(|()| {
+        fixture.announce_change(FILE, false);
+        fixture.take_recalls(watcher).last().unwrap().sequence
+    });
+    for sequence in sequences.into_iter().rev() {
+        assert!(fixture.machine.is_refreshing(FILE, watcher));
+        fixture.send_event(Event::Served(watcher, sequence));
+    }
+    assert!(!fixture.machine.is_refreshing(FILE, watcher));
+}

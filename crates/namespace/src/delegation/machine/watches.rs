@@ -186,6 +186,12 @@ impl Watches {
         self.list_watches(inode).filter_map(|(watcher, watch)| Some((watcher.0, watch.page_recall?)))
     }
 
+    /// The refreshes of `holder`, and the last recall of its pages. They can be served.
+    pub fn list_holder_recalls(&self, inode: Inode, holder: HolderId) -> impl Iterator<Item = Sequence> {
+        let watches = self.list_watches(inode).filter(move |(watcher, _)| watcher.0 == holder);
+        watches.flat_map(|(_, watch)| watch.refreshes.iter().map(|refresh| refresh.sequence).chain(watch.page_recall))
+    }
+
     /// For each watcher, the last recall of its pages and the last refresh. They can be served. With `only_merges`, it omits
     /// the watchers and refreshes that no merge concerns.
     pub fn list_refreshes(&self, inode: Inode, only_merges: bool) -> impl Iterator<Item = (HolderId, Sequence)> {

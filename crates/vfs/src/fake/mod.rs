@@ -9,6 +9,7 @@ mod descriptor;
 mod inode;
 
 use std::cell::{Cell, RefCell};
+use std::collections::BTreeMap;
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -101,9 +102,13 @@ impl FakeMount {
 
     async fn look_up_inode(self: &Rc<Self>, thread: u32, path: &[u8]) -> Result<(Rc<KernelInode>, Attributes), Error> {
         let (parent, name) = self.client.resolve_parent(path).await?;
+        // The kernel ignores the attributes if those of an existing inode have changed since the request.
+        let get_version = |inode: &Rc<KernelInode>| (inode.id, inode.attribute_version.get());
+        let versions = BTreeMap::from_iter(self.inodes.borrow().values().map(get_version));
         let found = self.vfs.follow_lookup(thread, self.client.lookup(parent, name).await?).await?;
         let inode = self.get_inode(self.vfs.look_up_node(found.inode));
-        self.deliver_attributes(&inode, inode.attribute_version.get(), found).await;
+        let version = versions.get(&inode.id).copied().unwrap_or(inode.attribute_version.get());
+        self.deliver_attributes(&inode, version, found).await;
         Ok((inode, found))
     }
 

@@ -107,6 +107,7 @@ describe the code as it was when they were written. [The manual](../README.md#do
 - [Large cuts: lock sets, sorted runs and the worker pool](large-cuts.md)
 - [The catch-up of five sites](five-site-catch-up.md)
 - [Catch-up became slower than in 0.3.0](catch-up-regression.md)
+- [The decay under sustained load](sustained-load.md)
 - [The topology shard](topology-shard.md)
 - [Merges on a second copy of the topology](topology-worker.md)
 - [The apply path](apply-path.md)

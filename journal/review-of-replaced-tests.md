@@ -245,6 +245,24 @@ The reviewer asked for these additions:
 - One test with the window of 30 s that asserts the documented bound during the load. I ran 256 KiB five times a second on 5 Mbit/s (k = 2.1) for 400 s, with a `sync` after each pause of 20 s.
   The sampled lag peaked at 145 s (bound 189 s), each `sync` took 27 to 87 s, and the lag was gone 31 s after the job. So the bound holds, but 4 of 5 calls exceeded the default timeout of 60 s.
 
+## Eighth review: merges, restores and second histories in 0.5.0
+
+A further model tester read the tests that were changed from c9ac0786 to f4ce05be. No test was deleted. These verdicts are model-reviewed.
+
+| Test | As strict? | Was the old test wrong? |
+|---|---|---|
+| admin interrupted_copies.rs `a_restoration_loses_and_exposes_nothing_at_any_step` (58394fa2) | **No.** `quota > 1 \|\|` removes the bound altogether for the only realistic quota, `count_bytes(new)`. The commit says "documented bound", but none is asserted. | Stricter than docs/filesets.md, which allows a small overshoot. But the commit itself attributes the failure to the open bug `clone_overshoots_quota`, so the test had found that bug. Assert quota + the sizes of the simultaneous calls, or keep the exact bound as an expected failure. |
+| admin fallbacks.rs `restricted_content_leaves_a_concurrent_version_unchanged` | Nearly. The final assertions are unchanged, but an added `chmod f 644` sets the mode that they expect, and nothing asserts 600 before it. | Yes: it expected a racing chmod to publish a write. Add the assertion of 600. |
+| namespace exposure.rs `pull_from_all` | **Slightly weaker** for all its callers: the new 500 ms sleep lets a restriction that is published after the merge pass for one that is applied in it. The documents promise "No site shows the object without the restriction". | Only for the backup races, whose link now comes later. Sleep only in those. |
+| server partial_faults.rs `peers_adopt_the_reports_of_a_site_whose_terms_have_gone_back` | Same assertion, weaker setup: 15 single restarts, and nothing checks that the topology term has risen. | No. Behaviour changed: a backup from before a whole-site restart is now refused although it lacks no write. That is deliberate, but no test of this file asserts it. Assert the term. |
+| store site_failures.rs `..._while_every_holder_of_its_lost_history_is_cut_off` | Stricter: the emptied site is refused at once. | Not wrong; superseded by the start record. |
+| store site_failures.rs `..._layout_from_before_an_addition_sends_nothing` | Yes. It now expects a refusal, and the old assertion has moved to `a_restarted_site_whose_layout_lacks_an_added_site_sends_nothing`. That one does not check "sends nothing": it lacks the `read_counter` assertion. | Not wrong; superseded. |
+| cases backup_races.py and four `backup_keeps_write_*` | Stricter: exactly one suffixed link, which survives the second rotation. | Yes, they asserted the loss. |
+| admin replaced_versions.rs, restorations.rs; the other hunks of exposure.rs and site_failures.rs | Additions only. | - |
+| expected-failures.txt, extended.txt | Each `+` line of expected-failures.txt has a matching `-` line (sorted), so no failure is newly expected. The removed names were not run here. | - |
+
+Gap: `races_merge_equally_across_upgrade` stops the whole cluster to upgrade, so it is no rolling upgrade under load.
+
 ## Two further cases that changed for 0.5.0
 
 | Case | Change | Review |

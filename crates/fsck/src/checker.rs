@@ -140,7 +140,6 @@ impl SiteChecker {
                 decode::<LoggedMove>(value)?;
             }
             RowKey::VacatedName(_) => decode::<pandofs_crdt::VacatedName>(value).map(drop)?,
-            RowKey::Opening { .. } => decode::<pandofs_namespace::rows::Opening>(value).map(drop)?,
             RowKey::RacedName(_) => decode::<(pandofs_namespace::rows::NameRace, u64)>(value).map(drop)?,
             RowKey::UnpublishedRestriction(_) => {}
             RowKey::PathChange { .. } if CheckState::decode(value).is_some() => {}

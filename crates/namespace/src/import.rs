@@ -17,7 +17,6 @@ pub(crate) fn is_site_local(key: &[u8]) -> bool {
                 | RowKey::TokenSecret
                 | RowKey::VacatedName(_)
                 | RowKey::RacedName(_)
-                | RowKey::Opening { .. }
                 | RowKey::RemoteUnlink(_)
                 | RowKey::Lineage(_)
                 | RowKey::DirectoryRevival(_)

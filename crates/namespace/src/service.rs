@@ -82,7 +82,7 @@ impl NamespaceService {
         router.runtime.spawn(service.clone().cancel_abandoned_handovers());
         router.runtime.spawn(service.clone().pin_stable_cycles());
         router.runtime.spawn(crate::collection::retirements::expire_retirements(service.store.clone()));
-        for shard in router.layout.list_shards() {
+        for shard in router.layout.list_shards().skip(1) {
             router.runtime.spawn(service.clone().record_union_access(shard));
         }
         let is_poll = |request: &Request| {

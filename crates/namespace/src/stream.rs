@@ -7,14 +7,13 @@
 use bytes::Bytes;
 use pandofs_chunks::Manifest;
 use pandofs_crdt::{
-    Change, FileChange, FileKind, FileUpdate, Inode, ListingChange, Operation, OperationContext, Ownership, PathChange,
-    is_barrier,
+    Change, FileChange, FileKind, FileUpdate, Inode, ListingChange, Operation, OperationContext, PathChange, is_barrier,
 };
 use pandofs_data_sync::DiscardContext;
 use pandofs_protocol::ShardMap;
 use pandofs_runtime::codec::{DecodeError, Extensions, decode, decode_prefix, encode};
 use pandofs_runtime::probe;
-use pandofs_store::{Attachment, JobAborted, RemoteOperations, SupersededAttachment, Transaction, VersionVector};
+use pandofs_store::{Attachment, JobAborted, RemoteOperations, SupersededAttachment, Transaction};
 use pandofs_transport::ShardId;
 use smallvec::SmallVec;
 
@@ -34,7 +33,6 @@ const DISCARD_TAG: u8 = 2;
 const FILESET_TAG: u8 = 3;
 const DISCARDED_VERSION_TAG: u8 = 8;
 const OWNERSHIP_TAG: u8 = 16;
-const OPENING_TAG: u8 = 17;
 
 /// What the origin states about an operation.
 #[derive(Default)]
@@ -49,8 +47,6 @@ pub(crate) struct Annotations {
     pub discard: Option<DiscardContext>,
     /// For an operation that deletes, truncates or shortens a version of its origin.
     pub discarded_version: Option<Predecessor>,
-    /// For a change after which further users can search a directory: its ownership before that, and what the site had merged.
-    pub opening: Option<(Ownership, VersionVector)>,
 }
 
 /// One for each of the `touched_parents` of an operation.
@@ -78,8 +74,7 @@ pub(crate) fn publish_operation(
 }
 
 pub(crate) fn encode_operation(operation: &Operation, annotations: &Annotations, is_rewrite: bool) -> Bytes {
-    let Annotations { listing_changes, context, predecessor, path_hash, discard, discarded_version, opening } =
-        annotations;
+    let Annotations { listing_changes, context, predecessor, path_hash, discard, discarded_version } = annotations;
     let is_write = matches!(operation.change, Change::File(FileChange::Write { .. }));
     let is_creation = matches!(operation.change, Change::File(FileChange::Create { kind: FileKind::Regular, .. }));
     let flags = u8::from(is_creation) * CREATION_FLAG
@@ -92,7 +87,6 @@ pub(crate) fn encode_operation(operation: &Operation, annotations: &Annotations,
     discard.iter().for_each(|discard| extensions.set(DISCARD_TAG, discard));
     discarded_version.iter().for_each(|version| extensions.set(DISCARDED_VERSION_TAG, version));
     context.iter().flat_map(|context| context.ownership).for_each(|each| extensions.set(OWNERSHIP_TAG, &each));
-    opening.iter().for_each(|opening| extensions.set(OPENING_TAG, opening));
     encode(&(STREAM_VERSION | flags, operation, listing_changes, context, extensions))
 }
 
@@ -194,18 +188,7 @@ fn decode_current_version(body: &[u8]) -> Result<(Operation, Annotations), Decod
         probe!("namespace.predecessor_received" with (operation.inode, inode));
     }
     let (discard, discarded_version) = (extensions.get(DISCARD_TAG), extensions.get(DISCARDED_VERSION_TAG));
-    Ok((
-        operation,
-        Annotations {
-            listing_changes,
-            context,
-            predecessor,
-            path_hash,
-            discard,
-            discarded_version,
-            opening: extensions.get(OPENING_TAG),
-        },
-    ))
+    Ok((operation, Annotations { listing_changes, context, predecessor, path_hash, discard, discarded_version }))
 }
 
 /// The operation of a `payload` of any version.

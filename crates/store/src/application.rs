@@ -98,11 +98,6 @@ pub trait Application {
         Box::pin(std::future::ready(0))
     }
 
-    /// The timestamp of the last such operation that this node's leader of `shard` has published on another shard, or 0.
-    fn get_last_foreign_operation(&self, _shard: ShardId) -> u64 {
-        0
-    }
-
     fn create_worker(&self, shard: ShardId, kind: JobKind) -> Box<dyn JobWorker>;
 
     /// Whether a row describes only the site that holds it. An added site does not copy such a row from its peer.

@@ -29,6 +29,9 @@ write does need a further name. But a call that reuses the name already adds one
 
 A first version had only the second part. It lost the write when two rotations followed each other within a round trip (`second_rename_hides_backup_race`).
 
+A second version took a write for racing if its `observed_unlinks` omitted the rename. They do so while the writer's previous version is unstable, so a cut-off
+third site caused a false link (`observed_rotation_leaves_conflict_link`). The context of a write now covers the links and unlinks that its site has merged.
+
 **Cost.** A call that reuses a vacated name reads one more row. A raced name is looked up up to ten times a second, for 10 minutes. Not measured.
 
 **Remains.** A backup that is replaced before the writer's link arrives loses the write, if a third site has reused the name, or if the file's record is on another shard than that name and the rename was stable. A name that

@@ -7,7 +7,10 @@
 **Fix, for the file itself.** A write states the ownership that it has seen, unless everybody could read that, and a change of access states the versions. So
 each site finds the race in either order, in the merge, and restricts the file. The cause of the restriction is the write alone, so all sites record the same one.
 
-**Fix, for a directory above it.** No record sees both calls.
+**Undone: unsaved edits.** The merge also restricted a file that was delegated at its site. But an open alone takes a delegation, so an idle `O_RDWR` handle
+undid another site's `chmod`, and gave the file to root after a `chown` (`idle_handle_defeats_remote_chown`). A fix must ask the holder whether it has edits.
+
+**Not fixed, for a directory above it.** No record sees both calls.
 
 | Option | Result |
 |---|---|
@@ -15,13 +18,22 @@ each site finds the race in either order, in the merge, and restricts the file. 
 | Each merge sends its written directories to the topology shard | Not built. That shard limits the merges, and a create does not say whether it has observed the opening |
 | Each shard scans its log after an opening | Not built. The log can be trimmed before the opening is merged |
 | Restrict the opened directory | Not built. It locks users out of what was published on purpose |
-| The writer's site searches below the directory after the merge, and publishes restrictions of files | Chosen |
+| The writer's site searches below the directory after the merge, and publishes restrictions of files | Built, and undone |
 
-**Remains.** The search follows the merge. So the file is readable at each site from its merge of both calls until the restriction arrives: a round trip and the
-search in a connected cluster, and up to the rest of a catch-up after a partition. Unsaved edits, and files that leave the directory before the search, are missed.
+A model tester found that the search was worse than the bug:
 
-**Cost.** After an opening, each other site reads all entries and file records below the directory, unless the same cut creates it, and `sync` waits for that. Not measured.
-A write that was merged less than a poll before the opening can count as racing it. A file that is being written at one site cannot be published by a `chmod` at another.
+| Case | Result | Cause |
+|---|---|---|
+| `prompt_opening_restricts_observed_file` | 18 and 19 of 20 files that the caller had seen got mode 600 | The opening stated the merged vector of the last poll, which lags by up to 0.1 s |
+| `opening_after_failover_restricts_old_files` | 12 to 14 of 1,200 directories had old files restricted | A new leader has no such vector until its first poll |
+| `opening_of_large_tree_delays_sync` | `sync` took 6.2 s instead of 0.2 s for 180,000 entries, on a loaded machine | Each other site read the whole subtree |
+| `second_call_hides_race_with_opening` | The write stayed readable | The search saw the tree after the merge, without what had left it |
 
-**Tests.** `widened_access_publishes_racing_write`, `opened_directory_publishes_racing_write`, `change_of_the_mode_of_a_file_publishes_no_write_that_it_has_not_observed`
-and `opening_of_a_directory_restricts_only_the_files_that_have_raced_it`.
+Another attempt needs the committed merge state in the opening's transaction, and must search the writer's later operations instead of the subtree.
+
+**Remains.** An opened directory publishes racing writes below it. A change of a file's access publishes edits that were unsaved at its merge.
+
+**Cost.** A `chmod` does not publish a file to which another site saves meanwhile.
+
+**Tests.** `change_of_the_mode_of_a_file_publishes_no_write_that_it_has_not_observed`, and the first three cases of the table. Its last one,
+`opened_directory_publishes_racing_write` and the directory of `widened_access_publishes_racing_write` are expected failures.

@@ -48,7 +48,7 @@ impl Barrier {
     }
 
     /// The restriction that replaces this barrier for an inode with `ownership`.
-    pub(super) fn get_equivalent_scope(self, ownership: Ownership) -> RestrictionScope {
+    fn get_equivalent_scope(self, ownership: Ownership) -> RestrictionScope {
         let is_member = (self.admits_group || self.admits_others) && ownership.mode & FOREIGN_WRITER_BIT == 0;
         if !is_member && ![self.uid, ROOT_UID].contains(&ownership.uid) {
             RestrictionScope::Owner

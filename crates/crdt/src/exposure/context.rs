@@ -41,7 +41,13 @@ impl OperationContext {
         let merged = if record.is_partial() { get_merged() } else { VersionVector::default() };
         let context =
             Self { merged, parents, has_unloaded_links: record.overflow.unloaded_link_count > 0, ownership: None };
-        Some(context.with_observed(timestamp, record.versions.iter().map(|version| version.timestamp)))
+        let context = context.with_observed(timestamp, record.versions.iter().map(|version| version.timestamp));
+        if !matches!(change, FileChange::Write { .. }) {
+            return Some(context);
+        }
+        // The `observed_unlinks` of a write can omit a rename that its site has merged.
+        let placements = record.links.iter().map(|link| link.timestamp);
+        Some(context.with_observed(timestamp, placements.chain(record.tombstones.iter().map(|each| each.removed_at))))
     }
 
     /// Like [`Self::from_file_change`].

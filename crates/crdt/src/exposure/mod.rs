@@ -14,7 +14,6 @@ mod barrier_sets;
 mod barriers;
 mod context;
 mod departures;
-mod opening;
 mod relocation;
 mod widening;
 
@@ -22,5 +21,4 @@ pub use self::barrier_sets::{BarrierSetId, BarrierSets, SearchAccess};
 pub use self::barriers::{Barrier, FOREIGN_WRITER_BIT, compute_restrictions, is_barrier, is_narrowing};
 pub use self::context::OperationContext;
 pub use self::departures::{DepartureGraph, PathChange};
-pub use self::opening::RemovedBarriers;
 pub use self::relocation::{Parents, Relocation};

@@ -29,14 +29,13 @@ fn find_required_scope(seen: Ownership, current: Ownership) -> Option<Restrictio
 
 impl FileRecord {
     /// Call it after the merge of `change`, with the [assigned value](AccessRegister::get_assigned_value) from before that as `previous`.
-    /// `is_edited` says that this site can have unsaved edits, whose commit will have observed `change`. Returns whether it has restricted the file.
+    /// Returns whether it has restricted the file.
     pub fn restrict_widened_access(
         &mut self,
         timestamp: Timestamp,
         change: &FileChange,
         context: Option<&OperationContext>,
         previous: Ownership,
-        is_edited: bool,
     ) -> bool {
         let register = &self.attributes.ownership;
         let (seen, causes) = match change {
@@ -52,9 +51,9 @@ impl FileRecord {
                     Some(context) => context.has_observed(timestamp, other),
                     None => other.origin == timestamp.origin || other <= *version,
                 };
-                let written = self.versions.iter().filter(|each| each.content.size > 0).map(|each| each.timestamp);
-                let raced = written.filter(|&each| !is_observed(each));
-                (previous, raced.chain(is_edited.then_some(timestamp)).collect())
+                // The origin of `change` can have collected a released version.
+                let written = self.versions.iter().filter(|each| each.content.size > 0 && !each.is_released());
+                (previous, written.map(|each| each.timestamp).filter(|&each| !is_observed(each)).collect())
             }
             _ => return false,
         };

@@ -21,13 +21,12 @@ use pandofs_crdt::{
 };
 use pandofs_runtime::{HashMap, HashSet, count, probe};
 use pandofs_store::{JobAborted, JobStep, LockId, LockMode, LockSet, VersionVector, WriteBatch};
-use pandofs_transport::{ShardId, SiteId};
+use pandofs_transport::SiteId;
 
 use super::merged_tree::MergedTree;
 use super::topology::Draft;
 use crate::application::NodeState;
 use crate::locks::{DEPARTURE_LOCK, get_barrier_change_lock, get_path_change_lock};
-use crate::openings::{FormerAccess, RemoteOpening, write_openings};
 use crate::path_changes::{CheckState, PathChangeKey, write_path_change};
 use crate::search_access::write_search_access;
 use crate::topology_worker::JobTopology;
@@ -42,8 +41,6 @@ pub(super) struct Findings {
     /// The directories whose `SearchAccess` row the search has lacked.
     pub missing_accesses: Vec<Inode>,
     compared_count: usize,
-    /// The exposing departures of the cut, of directories that this site has had before.
-    openings: Vec<RemoteOpening>,
 }
 
 /// Stores the changes of the cut. `narrowings` and `accesses` are those of the data shards. An access is that of the cut's operations alone.
@@ -63,7 +60,7 @@ pub(super) async fn find_relocations(
     let mut search = Search { draft: mem::take(draft), changes, max_inline_count, ..Search::default() };
     let (mut cut, mut start_count) = (Some((sites, accesses)), 0);
     state.passing_moves.wait_for_moves(step).await?;
-    let (mut findings, writes) = loop {
+    let (findings, writes) = loop {
         let cut = cut.take();
         let continue_search = move |copy: &mut JobTopology| {
             cut.into_iter().for_each(|(sites, accesses)| search.add_cut(sites, accesses));
@@ -99,7 +96,6 @@ pub(super) async fn find_relocations(
     probe!("namespace.departures_compared" if findings.compared_count > 0);
     count!("merges.compared_departures", findings.compared_count);
     step.write_all(writes);
-    write_openings(state, ShardId::TOPOLOGY, step, mem::take(&mut findings.openings));
     Ok(findings)
 }
 
@@ -436,31 +432,10 @@ impl Search {
         relocations.extend(graph.list_relocations());
         let relocations = self.select_exposing(copy, relocations);
         self.write_changes(copy);
-        let openings = self.list_openings(copy);
         let missing = self.tree.list_missing_accesses().filter(|directory| self.locked.contains(directory));
-        let findings = Findings {
-            relocations,
-            missing_accesses: missing.collect(),
-            compared_count: graph.departures.len(),
-            openings,
-        };
+        let findings =
+            Findings { relocations, missing_accesses: missing.collect(), compared_count: graph.departures.len() };
         (self.draft, findings, self.writes)
-    }
-
-    fn list_openings(&mut self, copy: &JobTopology) -> Vec<RemoteOpening> {
-        let mut openings = Vec::new();
-        for index in 0..self.changes.len() {
-            let key @ PathChangeKey { directory, timestamp, former_parent } = PathChangeKey::new(&self.changes[index]);
-            if self.candidates.contains(&Candidate::Merged(index))
-                && !self.draft.is_new(directory)
-                && self.is_exposing(copy, key)
-                && let Some((parent, context)) = former_parent.zip(self.changes[index].context.as_ref())
-            {
-                let (former_access, merged) = (FormerAccess::Parent(parent), context.merged.clone());
-                openings.push(RemoteOpening { directory, timestamp, former_access, merged });
-            }
-        }
-        openings
     }
 
     /// The directories above `candidates`, also by way of the former parents of those, and their changes.

@@ -42,7 +42,7 @@ pub(super) struct FileRelocations {
     contexts: OperationContexts,
     /// For the links of formats 1 to 3, which have none.
     default_context: OperationContext,
-    /// The files that the cut links, moves or gives other attributes, and that can have unsaved edits.
+    /// The files that the cut links or moves, and that can have unsaved edits.
     edited_files: HashSet<Inode>,
     relocations: Vec<Relocation>,
     /// The writes to files of which only some links were loaded.
@@ -58,9 +58,7 @@ pub(super) struct FileRelocations {
 
 impl FileRelocations {
     pub fn new(state: &NodeState, shard: ShardId, operations: &[Operation], contexts: OperationContexts) -> Self {
-        let links = operations.iter().filter(|each| {
-            matches!(each.change, Change::File(FileChange::Link { .. } | FileChange::SetAttributes { .. }))
-        });
+        let links = operations.iter().filter(|each| matches!(each.change, Change::File(FileChange::Link { .. })));
         let edited_files =
             links.map(|each| each.inode).filter(|&inode| state.file_leaders.is_edited(shard, inode)).collect();
         Self {
@@ -91,15 +89,10 @@ impl FileRelocations {
             self.raced_names.entry(inode).or_insert(NameRace::OwnRename(stamp.timestamp.origin));
         }
         record.merge_change(inode, stamp, change, context, &mut self.relocations);
-        if record.restrict_widened_access(
-            stamp.timestamp,
-            change,
-            context,
-            previous_ownership,
-            edited_parents.is_some(),
-        ) {
+        if record.restrict_widened_access(stamp.timestamp, change, context, previous_ownership) {
             self.restricted_files.push(inode);
         }
+        let has_raced = self.relocations.len() > previous_count;
         if let Some(parents) = edited_parents {
             self.relocations.extend(record.list_edit_relocations(inode, &parents, stamp.timestamp));
         }
@@ -107,7 +100,13 @@ impl FileRelocations {
             matches!(change, FileChange::Write { .. }) && context.is_some() && record.overflow.unloaded_link_count > 0;
         self.partial_writes.extend(is_partial_write.then_some((inode, stamp.timestamp)));
         if is_partial_write || self.relocations.len() > previous_count || self.ownerships.contains_key(&inode) {
-            self.ownerships.insert(inode, record.get_marked_ownership());
+            // An open handle alone proves no race, so it does not change the owner.
+            let is_marked = self.ownerships.get(&inode).is_some_and(|each| each.mode & FOREIGN_WRITER_BIT != 0);
+            let ownership = match has_raced || is_partial_write || is_marked {
+                true => record.get_marked_ownership(),
+                false => record.attributes.ownership.get_value(),
+            };
+            self.ownerships.insert(inode, ownership);
         }
     }
 

@@ -24,7 +24,6 @@ use crate::application::NodeState;
 use crate::file::{RangeSource, RowSource, load_partial_record};
 use crate::lineage::Lineage;
 use crate::locks::get_file_lock;
-use crate::openings::{RemoteOpening, write_openings};
 use crate::overflow::Selection;
 use crate::rows::RowKey;
 use crate::stream::peek_inode;
@@ -45,7 +44,6 @@ pub(super) async fn apply_plans(
 ) -> Result<WriteBatch, JobAborted> {
     step.lock_sets(plans.iter_mut().map(|plan| mem::take(&mut plan.locks))).await?;
     let narrowings = Vec::from_iter(plans.iter_mut().flat_map(|plan| mem::take(&mut plan.narrowings)));
-    write_openings(state, shard, step, plans.iter_mut().flat_map(|plan| mem::take(&mut plan.openings)).collect());
     let (timestamp, horizon) = (step.generate_timestamp(), state.get_stable_timestamps(shard).horizon);
     let parts = plans.into_iter().map(|Plan { operations, keys, headers, contexts, .. }| {
         let mut outbox = Outbox::with_headers(state, shard, headers);
@@ -108,20 +106,19 @@ pub(super) struct Plan {
     headers: HeaderDeltas,
     contexts: OperationContexts,
     narrowings: Vec<PathChange>,
-    openings: Vec<RemoteOpening>,
 }
 
 impl Plan {
     fn new(items: &[RemoteOperations]) -> Result<Self, JobAborted> {
         let cut = DecodedCut::new(items)?;
-        let (narrowings, DecodedCut { mut operations, headers, contexts, openings, .. }) = (cut.list_narrowings(), cut);
+        let (narrowings, DecodedCut { mut operations, headers, contexts, .. }) = (cut.list_narrowings(), cut);
         operations.retain(|operation| matches!(operation.change, Change::File(_)));
         operations.sort_by_cached_key(|operation| operation.inode);
         let locks = Vec::from_iter(group_by_record(&operations).map(|operations| get_file_lock(operations[0].inode)));
         let locks = locks.into_iter().map(|lock| (lock, LockMode::Exclusive)).collect();
         let existing = group_by_record(&operations).filter(|operations| needs_read(operations));
         let keys = existing.map(|operations| RowKey::File(operations[0].inode).encode()).collect();
-        Ok(Self { operations, locks, keys, headers, contexts, narrowings, openings })
+        Ok(Self { operations, locks, keys, headers, contexts, narrowings })
     }
 }
 

@@ -17,7 +17,6 @@ use serde::{Deserialize, Serialize};
 
 use super::exposure::OperationContexts;
 use crate::application::NodeState;
-use crate::openings::{FormerAccess, RemoteOpening};
 use crate::rows::{HeaderDelta, decode_stored};
 use crate::split::SplitMessage;
 use crate::stream::{Annotations, decode_operation, find_contextless_change};
@@ -66,8 +65,6 @@ pub(super) struct DecodedCut {
     pub contexts: OperationContexts,
     /// Those of the operations of formats 1 to 3.
     pub contextless_changes: Vec<PathChange>,
-    /// The changes of access that open a directory which the cut does not create.
-    pub openings: Vec<RemoteOpening>,
 }
 
 impl DecodedCut {
@@ -75,21 +72,10 @@ impl DecodedCut {
         let items = Vec::from_iter(items);
         let (mut operations, mut headers) = (Vec::with_capacity(items.len()), HeaderDeltas::default());
         let (mut contexts, mut contextless_changes) = (OperationContexts::default(), Vec::new());
-        let (mut openings, mut new_directories) = (Vec::new(), HashSet::default());
         for item in items {
-            let (operation, Annotations { listing_changes, context, path_hash, opening, .. }) = decode_operation(item)?;
+            let (operation, Annotations { listing_changes, context, path_hash, .. }) = decode_operation(item)?;
             contexts.extend(context.map(|context| ((operation.inode, operation.stamp.timestamp), context)));
             contextless_changes.extend(find_contextless_change(item, &operation));
-            new_directories.extend(path_hash.map(|_| operation.inode));
-            if let Some((ownership, merged)) = opening.filter(|_| !new_directories.contains(&operation.inode)) {
-                let (directory, timestamp) = (operation.inode, operation.stamp.timestamp);
-                openings.push(RemoteOpening {
-                    directory,
-                    timestamp,
-                    former_access: FormerAccess::Ownership(ownership),
-                    merged,
-                });
-            }
             for (index, parent) in operation.list_touched_parents().enumerate() {
                 let delta = HeaderDelta::from_touch(operation.stamp, listing_changes.get(index).copied());
                 headers.entry(parent).or_default().merge(delta);
@@ -100,7 +86,7 @@ impl DecodedCut {
             }
             operations.push(operation);
         }
-        Ok(Self { operations, headers, contexts, contextless_changes, openings })
+        Ok(Self { operations, headers, contexts, contextless_changes })
     }
 
     /// For a data shard.

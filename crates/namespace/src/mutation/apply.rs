@@ -73,7 +73,6 @@ impl Mutation<'_, '_> {
                 self.update_search_access(operation, &delta)?;
                 self.add_header_delta(operation.inode, delta, &mut deltas)?;
             }
-            annotations.opening = self.describe_opening(operation)?;
             annotations.context = self.record_operation_context(operation, plan)?;
             publish_operation(self.transaction, self.state.shards, operation, &annotations, &plan.files, is_rewrite);
         }

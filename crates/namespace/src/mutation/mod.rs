@@ -17,7 +17,6 @@ mod excerpt;
 mod file_locks;
 mod filesets;
 mod internal_calls;
-mod openings;
 mod raced_names;
 mod removed_directory;
 mod replacements;

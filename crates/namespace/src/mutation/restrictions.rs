@@ -3,8 +3,8 @@
 //! A merge publishes no restriction. It leaves an `UnpublishedRestriction` row, which the leader of that shard turns into one.
 
 use pandofs_crdt::{
-    Change, FileChange, FileUpdate, Inode, Operation, OperationContext, Ownership, PathChange, Plan, Restrictions,
-    SearchAccess, Stamp, Timestamp, Version, is_narrowing,
+    Change, FileChange, FileUpdate, Inode, Operation, OperationContext, PathChange, Plan, Restrictions, SearchAccess,
+    Stamp, Timestamp, Version, is_narrowing,
 };
 use pandofs_protocol::is_directory_inode;
 use pandofs_store::{Interrupt, LockMode, StoreError, VersionVector, Write};
@@ -87,18 +87,6 @@ impl Mutation<'_, '_> {
             });
         }
         Ok(context)
-    }
-
-    /// See [`crate::stream::Annotations::opening`].
-    pub(super) fn describe_opening(
-        &mut self,
-        operation: &Operation,
-    ) -> Result<Option<(Ownership, VersionVector)>, Interrupt> {
-        let Change::DirectoryAttributes(update) = &operation.change else { return Ok(None) };
-        let is_existing = ![Some(Inode::ROOT), *self.new_inode].contains(&Some(operation.inode));
-        let Some(after) = update.ownership.filter(|_| is_existing) else { return Ok(None) };
-        let before = self.lock_home_header(operation.inode, LockMode::Shared)?.get_ownership();
-        Ok(is_narrowing(after, before).then(|| (before, self.get_merged_vector())))
     }
 
     fn get_merged_vector(&self) -> VersionVector {

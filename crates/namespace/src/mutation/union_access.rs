@@ -23,7 +23,7 @@ const MAX_PAUSE: Duration = Duration::from_secs(5);
 
 impl NamespaceService {
     /// Checks each union with the home `shard` after its members or their access have changed, while this node leads that.
-    /// Each pass first publishes the restrictions of merges and checks the openings and raced names, for which `sync` waits in the same way.
+    /// Each pass first publishes the restrictions of merges and checks the raced names, for which `sync` waits in the same way.
     pub async fn record_union_access(self: Rc<Self>, shard: ShardId) {
         let (runtime, checks) = (&self.store.router.runtime, self.state.get_union_checks(shard));
         let mut pause = None;
@@ -37,9 +37,6 @@ impl NamespaceService {
             }
             checks.started_pass_count.update(|count| count + 1);
             while self.store.shards.is_leading(shard) && self.publish_restrictions(shard).await.is_err() {
-                runtime.sleep(RETRY_INTERVAL).await;
-            }
-            while self.store.shards.is_leading(shard) && self.check_openings(shard).await.is_err() {
                 runtime.sleep(RETRY_INTERVAL).await;
             }
             let start = runtime.get_monotonic_time();

@@ -45,7 +45,6 @@ const UNION_SCAN: u8 = 34;
 const UNION_ACCESS_RACE: u8 = 35;
 const SUCCESSOR: u8 = 36;
 const SEARCH_ACCESS: u8 = 37;
-const OPENING: u8 = 38;
 const DISPLACED: u8 = 40;
 const VACATED_NAME: u8 = 41;
 const TOUCHED: u8 = 42;
@@ -111,7 +110,6 @@ pub enum RowKey {
     AccessRace(Inode),
     UnpublishedRestriction(Inode),
     RacedName(Inode),
-    Opening { directory: Inode, timestamp: Timestamp },
     PathChange { timestamp: Timestamp, directory: Inode, former_parent: Option<Inode> },
     Link { inode: Inode, link_id: LinkId },
     LinkIndex { inode: Inode, timestamp: Timestamp },
@@ -177,9 +175,6 @@ impl RowKey {
             Self::RemovedDirectory(inode) => encode_prefix(&[REMOVED_DIRECTORY], *inode, &[]),
             Self::Lineage(inode) => encode_prefix(&[LINEAGE], *inode, &[]),
             Self::AccessRace(inode) => encode_prefix(&[ACCESS_RACE], *inode, &[]),
-            Self::Opening { directory, timestamp } => {
-                encode_prefix(&[OPENING], *directory, &encode_timestamp(*timestamp))
-            }
             Self::RacedName(inode) => encode_prefix(&[RACED_NAME], *inode, &[]),
             Self::UnpublishedRestriction(inode) => encode_prefix(&[UNPUBLISHED_RESTRICTION], *inode, &[]),
             Self::PathChange { timestamp, directory, former_parent } => {
@@ -281,7 +276,6 @@ impl RowKey {
             (REMOVED_DIRECTORY, []) => Some(Self::RemovedDirectory(inode)),
             (LINEAGE, []) => Some(Self::Lineage(inode)),
             (ACCESS_RACE, []) => Some(Self::AccessRace(inode)),
-            (OPENING, rest) => Some(Self::Opening { directory: inode, timestamp: decode_timestamp(rest)? }),
             (RACED_NAME, []) => Some(Self::RacedName(inode)),
             (UNPUBLISHED_RESTRICTION, []) => Some(Self::UnpublishedRestriction(inode)),
             (LINK, []) => Some(Self::Link { inode, link_id: LinkId::Initial }),
@@ -315,7 +309,6 @@ impl RowKey {
                     | UNION_SCAN
                     | SUCCESSOR
                     | POLICY
-                    | OPENING
                     | RACED_NAME
                     | UNPUBLISHED_RESTRICTION)
             )
@@ -446,10 +439,6 @@ pub(crate) mod ranges {
 
     pub fn get_access_race_range() -> KeyRange {
         KeyRange::with_prefix([ACCESS_RACE])
-    }
-
-    pub fn get_opening_range() -> KeyRange {
-        KeyRange::with_prefix([OPENING])
     }
 
     pub fn get_raced_name_range() -> KeyRange {
@@ -611,7 +600,6 @@ mod tests {
             RowKey::AccessRace(inode),
             RowKey::UnpublishedRestriction(inode),
             RowKey::RacedName(inode),
-            RowKey::Opening { directory: inode, timestamp },
             RowKey::SearchAccess(inode),
             RowKey::PathChange { timestamp, directory: inode, former_parent: None },
             RowKey::PathChange { timestamp, directory: inode, former_parent: Some(Inode(9)) },

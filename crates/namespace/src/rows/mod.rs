@@ -41,7 +41,6 @@
 //! | `UnionScan` | `22` directory whose union or access has changed | the hash from which its `Collision` rows are outdated | each partition |
 //! | `UnionAccessRace` | `23` representative whose members give different access | [`AccessRace`] | its home |
 //! | `Successor` | `24` deleted member of a union that remained | a remaining member, and the timestamp of the deletion | each partition |
-//! | `Opening` | `26` directory, timestamp of a remote call that has opened it | [`Opening`] | that of the call's operation |
 //! | `RacedName` | `1F` inode of a file | [`NameRace`], and the time of its merge | the file's home |
 //! | `VacatedName` | `29` parent hash name | [`VacatedName`](pandofs_crdt::VacatedName) | the partition of the name |
 //! | `Unlinked` | `2C` path hash of a directory, name hash | [`DiscardedVersion`] | the directory's home, and the partition of the name |
@@ -62,7 +61,6 @@ mod header;
 mod key;
 
 pub use crate::mutation::NameRace;
-pub use crate::openings::Opening;
 pub use crate::path_changes::CheckState;
 use bytes::Bytes;
 pub use header::Header;

@@ -49,8 +49,6 @@ async fn start_race(simulation: &Simulation, setup: &str, scripts: &[&str]) -> R
 pub async fn pull_from_all(cluster: &SimulatedCluster, site_index: u16) -> Tree {
     let origins = Vec::from_iter(cluster.layout.list_sites().filter(|site| site.0 != site_index));
     cluster.pull_operations(SiteId(site_index), &origins).await;
-    // The site can add a link for a write that has raced a save, and a tree is not read atomically.
-    cluster.administrator.runtime.sleep(Duration::from_millis(500)).await;
     read_tree(&Session::open(cluster, site_index)).await
 }
 
@@ -102,22 +100,6 @@ fn move_out_of_a_private_directory_publishes_what_its_site_has_merged() {
 fn change_of_the_mode_of_a_file_publishes_no_write_that_it_has_not_observed() {
     let setup = "create public/f old; chmod public/f 600; create public/g old; chmod public/g 600";
     check_race(setup, &["write public/f secret", "chmod public/f 644; chmod public/g 644"], "public/f=600");
-}
-
-#[test]
-fn opening_of_a_directory_restricts_only_the_files_that_have_raced_it() {
-    let setup = "mkdir private/d; mkdir private/d/s; create private/d/s/f old; create private/d/s/g old; mkdir team/s; \
-                 mkdir open/o; create private/moved old";
-    let writes =
-        "write private/d/s/f secret; create team/s/n secret; create open/o/n new; mv private/moved private/d/moved";
-    Simulation::run(1, async |simulation| {
-        let cluster =
-            start_race(simulation, setup, &[writes, "mv private/d public/d; chmod team 755; mv open/o public/o"]).await;
-        merge_sites(&cluster).await;
-        let expected = "public/d/moved=600 public/d/s/f=600 team/s/n=640";
-        assert_eq!(format_restricted_paths(&read_common_tree(&cluster).await), expected);
-        assert_eq!(Vec::from_iter(check_cluster(&cluster.administrator).await.list_problems()), [""; 0]);
-    });
 }
 
 #[test]

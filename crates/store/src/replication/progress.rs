@@ -77,7 +77,6 @@ impl Replication {
         leader.confirm_leadership().await?;
         leader.wait_for_transactions(leader.list_prepared()).await?;
         let last_operation = self.shards.get_replica(leader.shard).borrow().marks.operation.min(upper_bound);
-        let last_operation = last_operation.max(self.shards.get_application().get_last_foreign_operation(leader.shard));
         Ok(ProgressReply { last_operation, ..ProgressReply::default() })
     }
 

@@ -46,7 +46,7 @@ async fn start_race(simulation: &Simulation, setup: &str, scripts: &[&str]) -> R
     cluster
 }
 
-pub async fn pull_from_all(cluster: &SimulatedCluster, site_index: u16) -> Tree {
+async fn pull_from_all(cluster: &SimulatedCluster, site_index: u16) -> Tree {
     let origins = Vec::from_iter(cluster.layout.list_sites().filter(|site| site.0 != site_index));
     cluster.pull_operations(SiteId(site_index), &origins).await;
     read_tree(&Session::open(cluster, site_index)).await

@@ -11,8 +11,8 @@ use std::time::Duration;
 use pandofs_fsck::check_cluster;
 use pandofs_protocol::{Error, Inode};
 use pandofs_runtime_sim::{Simulation, select_seeds};
+use pandofs_transport::SiteId;
 
-use crate::exposure::pull_from_all;
 use crate::session::Session;
 use crate::tree::{Node, Tree, read_common_tree, read_tree};
 use crate::{isolate_sites, merge_sites, start_cluster};
@@ -21,6 +21,8 @@ type Audience = u16;
 type Barriers = BTreeMap<Inode, Audience>;
 
 const EVERYBODY: Audience = 0o11;
+/// After a merge or a call, a site can add a link for a write that has raced a save, and `read_tree` is not atomic.
+const RACED_LINK_DELAY: Duration = Duration::from_millis(500);
 const SITE_COUNT: usize = 3;
 const SETUP_STEP_COUNT: usize = 12;
 const STEP_COUNT: usize = 70;
@@ -299,13 +301,17 @@ async fn run_history(simulation: &Simulation, split_threshold: u64, workload: Wo
         } else if step > SETUP_STEP_COUNT && simulation.generate_random_below(8) == 0 {
             println!("pull");
             oracle.merged_steps[site] = step;
-            oracle.check_tree(&pull_from_all(&cluster, site as u16).await);
+            let origins = Vec::from_iter(cluster.layout.list_sites().filter(|origin| origin.0 != site as u16));
+            cluster.pull_operations(SiteId(site as u16), &origins).await;
+            simulation.sleep(RACED_LINK_DELAY).await;
+            oracle.check_tree(&read_tree(&Session::open(&cluster, site as u16)).await);
         } else {
             let before = read_tree(&sessions[site]).await;
             assert_ne!(
                 run_random_call(simulation, &sessions[site], &before, step, workload).await,
                 Err(Error::Inconsistent)
             );
+            simulation.sleep(RACED_LINK_DELAY).await;
             oracle.record_call(site, step, &before, &read_tree(&sessions[site]).await);
         }
     }

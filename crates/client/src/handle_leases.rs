@@ -6,7 +6,9 @@ use std::rc::{Rc, Weak};
 use std::time::Duration;
 
 use futures_util::future::{join, join_all};
-use pandofs_protocol::{Call, HANDLE_LEASE_TIME, HANDLE_RENEWAL_INTERVAL, HandleRenewal, HandleTicket, ShardMap};
+use pandofs_protocol::{
+    Call, HANDLE_LEASE_TIME, HANDLE_RENEWAL_INTERVAL, HandleRenewal, HandleTicket, ShardMap, WritableHandle,
+};
 use pandofs_transport::ShardId;
 
 use crate::{Client, Inode};
@@ -26,6 +28,8 @@ pub(crate) struct HandleLeases {
     /// The shards on which this client can have leases.
     shards: BTreeMap<ShardId, ShardLeases>,
     directories: Vec<Weak<DirectoryLease>>,
+    /// By id, the inode of each writable handle and the monotonic time of its first tick.
+    writers: BTreeMap<u64, (Inode, Duration)>,
     has_task: bool,
 }
 
@@ -85,6 +89,13 @@ impl Client {
         leases.filter(|lease| lease.tick_count.get() >= FIRST_CHECK_TICK).map(|lease| lease.inode).collect()
     }
 
+    fn update_writers(&self) {
+        let (handles, now) = (self.shared.open_files.list_writable_handles(), self.get_runtime().get_monotonic_time());
+        let writers = &mut self.shared.handle_leases.borrow_mut().writers;
+        let add_time = |(id, inode)| (id, (inode, writers.get(&id).map_or(now, |known| known.1)));
+        *writers = handles.into_iter().map(add_time).collect();
+    }
+
     pub(crate) fn start_lease_renewals(&self) {
         if !std::mem::replace(&mut self.shared.handle_leases.borrow_mut().has_task, true) {
             self.get_runtime().spawn(self.with_credentials(self.credentials.clone()).renew_handle_leases());
@@ -124,6 +135,7 @@ impl Client {
             self.get_runtime().sleep(TICK_INTERVAL).await;
             let buffers = self.shared.open_files.advance_ticks(|count| count % LOCATION_TICK_COUNT == FIRST_CHECK_TICK);
             let directories = self.advance_directory_leases();
+            self.update_writers();
             let is_idle = |leases: &HandleLeases| leases.shards.is_empty() && leases.directories.is_empty();
             if buffers.is_empty() && is_idle(&self.shared.handle_leases.borrow()) {
                 self.shared.handle_leases.borrow_mut().has_task = false;
@@ -159,16 +171,25 @@ impl Client {
         let leases = &mut *self.shared.handle_leases.borrow_mut();
         let complete_before = leases.running_opens.first().copied().unwrap_or(ticket.number);
         let renewal = HandleRenewal { shard, ticket, complete_before, inodes: inodes.iter().copied().collect() };
+        let now = self.get_runtime().get_monotonic_time();
+        let writers = leases.writers.iter().filter(|(_, (inode, _))| inodes.contains(inode));
+        let writers = Vec::from_iter(writers.map(|(&id, &(inode, opened_at))| WritableHandle {
+            id,
+            inode,
+            age_nanoseconds: (now - opened_at).as_nanos() as u64,
+        }));
         let entry = leases.shards.entry(shard).or_default();
-        entry.next_renewal = self.get_runtime().get_monotonic_time() + HANDLE_RENEWAL_INTERVAL;
+        entry.next_renewal = now + HANDLE_RENEWAL_INTERVAL;
         (entry.inodes, entry.is_renewing) = (inodes, true);
-        self.clone().send_renewal(renewal)
+        self.clone().send_renewal(renewal, writers)
     }
 
-    async fn send_renewal(self, renewal: HandleRenewal) {
+    async fn send_renewal(self, renewal: HandleRenewal, writers: Vec<WritableHandle>) {
         let (shard, number) = (renewal.shard, renewal.ticket.number);
         let is_release = renewal.inodes.is_empty() && renewal.complete_before == number;
-        let result = self.send_call(Call::RenewHandles(renewal)).await;
+        let lists_writers = !writers.is_empty() && self.get_router().network.get_protocol_gate().is_open();
+        let call = if lists_writers { Call::RenewWriters(renewal, writers) } else { Call::RenewHandles(renewal) };
+        let result = self.send_call(call).await;
         let shards = &mut self.shared.handle_leases.borrow_mut().shards;
         let Some(entry) = shards.get_mut(&shard) else { return };
         entry.is_renewing = false;

@@ -247,7 +247,9 @@ impl NamespaceService {
                 location.map_or(Ok(()), |location| validate_location(&location.parent, &location.name))?;
             }
             Call::SetLocks(request) => validate_locks(&request.locks)?,
-            Call::Peer { .. } | Call::RenewHandles(HandleRenewal { shard: ShardId::TOPOLOGY, .. })
+            Call::Peer { .. }
+            | Call::RenewHandles(HandleRenewal { shard: ShardId::TOPOLOGY, .. })
+            | Call::RenewWriters(HandleRenewal { shard: ShardId::TOPOLOGY, .. }, _)
                 if !matches!(role, Role::Node(_)) =>
             {
                 return Err(Error::NotPermitted);

@@ -130,7 +130,7 @@ impl OriginRelease<'_> {
         let first_time = decode_stored::<Vec<Touch>>(&first_row).iter().map(|touch| touch.time).min().unwrap_or(0);
         let opened_from = first_time.saturating_sub(2 * self.get_window().as_nanos() as u64);
         let through = attachments.get_releasable(self.shard).get(self.origin);
-        let writers = list_open_writers(&self.store.router, self.origin, opened_from).await;
+        let writers = list_open_writers(self.store, self.shard, self.origin, opened_from).await;
         let knows_writers = writers.is_ok_and(|writers| self.update_writers(writers, through));
         let expired = ranges::get_touched_range(Some((self.origin, through)));
         let unexpired = KeyRange { start: expired.end.clone().unwrap_or_default(), end: all_rows.end };

@@ -161,6 +161,8 @@ pub enum Call {
     Fileset(FilesetCall),
     /// `Inodes`, with the one that then has the name.
     ReplaceEntry(Box<crate::ReplaceEntry>),
+    /// `Done`. Like `RenewHandles`, and lists the holder's writable handles on the shard. From protocol 5 on.
+    RenewWriters(HandleRenewal, Vec<crate::WritableHandle>),
 }
 
 /// `open(O_CREAT)`, `mknod` and `symlink`.
@@ -414,6 +416,7 @@ impl Call {
             | Self::PollFiles(FilePoll { shard, .. })
             | Self::ListBlockingHolders { shard }
             | Self::RenewHandles(HandleRenewal { shard, .. })
+            | Self::RenewWriters(HandleRenewal { shard, .. }, _)
             | Self::LeasePartition { shard, .. } => *shard,
             Self::GetAttributes { inode, .. }
             | Self::CheckAccess { inode, .. }

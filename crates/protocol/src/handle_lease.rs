@@ -25,3 +25,13 @@ pub struct HandleRenewal {
     pub complete_before: u64,
     pub inodes: Vec<Inode>,
 }
+
+/// A handle that is open for writing, whether or not its client has the file's delegation.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct WritableHandle {
+    /// Unique for its holder.
+    pub id: u64,
+    pub inode: Inode,
+    /// The time since it was opened, by the client's monotonic clock.
+    pub age_nanoseconds: u64,
+}

@@ -48,7 +48,7 @@ pub use file_lock::{FileLock, LockHolder, LockOutcome, LockOwner, LockRange, Loc
 pub use fileset::{
     FilesetCall, FilesetUsage, HANDOVER_LEASE, MAX_POLICY_SETTING_COUNT, Policy, Quota, Usage, UsageReport,
 };
-pub use handle_lease::{HandleRenewal, HandleTicket};
+pub use handle_lease::{HandleRenewal, HandleTicket, WritableHandle};
 pub use pandofs_crdt::{FileKind, FileTime, FilesetId, Inode, Location, Ownership, PolicySetting, Writer};
 pub use pandofs_types::{
     MAX_MANUAL_SNAPSHOT_COUNT, MAX_SNAPSHOT_NAME_BYTES, RequestId, Snapshot, SnapshotDefinition, SnapshotKind,

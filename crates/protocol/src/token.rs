@@ -107,6 +107,7 @@ impl Call {
             | Self::Fileset(_)
             | Self::GetPlacementStamps { .. }
             | Self::RenewHandles(_)
+            | Self::RenewWriters(..)
             | Self::Peer { .. } => Vec::new(),
         };
         inodes.retain(|&inode| inode != Inode::ROOT);

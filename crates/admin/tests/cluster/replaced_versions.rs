@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use futures_util::future::{Either, join, join_all, select};
 use pandofs_admin::recover_lost_files;
-use pandofs_client::{Client, Inode, OpenOptions};
+use pandofs_client::{Client, Credentials, Inode, LockOwner, OpenOptions};
 use pandofs_namespace::release_recovery_window;
 use pandofs_progress::{get_site_position, get_site_progress, retire_sites, wait_for_merges, wait_for_replication};
 use pandofs_protocol::is_directory_inode;
@@ -56,6 +56,17 @@ impl Fixture {
         self.create_client(AUSTIN).write_file(b"f", &content).await.unwrap();
         wait_for_merges(&self.cluster.administrator, &[AUSTIN], MUNICH, TIMEOUT).await.unwrap();
         content
+    }
+
+    /// Replaces a version of `f` that `targets` hold by a fragment, and returns the open handle.
+    async fn start_rewrite(&self, austin: &Client, targets: &[SiteId]) -> pandofs_client::File {
+        austin.write_file(b"f", &self.generate_bytes(FILE_BYTES)).await.unwrap();
+        wait_for_replication(&self.cluster.administrator, &[AUSTIN], targets, TIMEOUT).await.unwrap();
+        austin.write_file(b"f", b"").await.unwrap();
+        let file = open_path(austin, "f", OpenOptions::WRITE).await;
+        file.append(b"fragment").await.unwrap();
+        file.sync().await.unwrap();
+        file
     }
 
     async fn destroy_austin(&self) {
@@ -1117,6 +1128,52 @@ fn a_discarded_version_stays_while_the_handle_of_its_rewrite_or_successor_is_ope
             file
         });
     }
+}
+
+#[test]
+fn a_discarded_version_stays_after_a_duplicate_descriptor_of_its_successor_is_closed() {
+    for restarts_austin in [false, true] {
+        check_old_version_survives(async |fixture, austin, directory| {
+            let cluster = &fixture.cluster;
+            austin.remove_file(directory, b"f").await.unwrap();
+            let file = austin.create_and_open(directory, b"successor", 0o644, OpenOptions::WRITE).await.unwrap();
+            file.write_at(0, &fixture.generate_bytes(100_000)).await.unwrap();
+            file.close_descriptor(LockOwner::Fcntl(1)).await.unwrap();
+            cluster.simulation.sleep(TIMEOUT).await;
+            if restarts_austin {
+                cluster.layout.list_nodes(AUSTIN).for_each(|node| cluster.restart_node(node));
+                cluster.simulation.sleep(TIMEOUT).await;
+            }
+            file
+        });
+    }
+}
+
+#[test]
+fn the_version_of_an_unfinished_rewrite_is_freed_after_its_client_is_killed() {
+    run_test(41, async |fixture| {
+        let process = fixture.cluster.simulation.start_client(AUSTIN, true);
+        let austin = Client::new(process.create_router(fixture.cluster.layout.clone()), AUSTIN, Credentials::ROOT);
+        let file = fixture.start_rewrite(&austin, &[MUNICH]).await;
+        assert_eq!(fixture.measure_collected_mib(MUNICH).await, [8; 3]);
+        process.kill();
+        std::mem::forget(file);
+        fixture.cluster.simulation.sleep(Duration::from_secs(60)).await;
+        assert_eq!(fixture.measure_collected_mib(MUNICH).await, [0; 3]);
+    });
+}
+
+#[test]
+fn a_site_behind_a_relay_keeps_the_version_of_a_rewrite_until_the_close() {
+    run_test_with_sites(42, &["austin", "munich", "sydney"], Default::default(), async |fixture| {
+        let file = fixture.start_rewrite(&fixture.create_client(AUSTIN), &[MUNICH, SYDNEY]).await;
+        fixture.cluster.simulation.cut_link(AUSTIN, MUNICH);
+        fixture.cluster.simulation.sleep(TIMEOUT).await;
+        assert_eq!(fixture.measure_collected_mib(MUNICH).await, [8; 3]);
+        file.close().await.unwrap();
+        fixture.cluster.simulation.sleep(Duration::from_secs(30)).await;
+        assert_eq!(fixture.measure_collected_mib(MUNICH).await, [0; 3]);
+    });
 }
 
 #[test]

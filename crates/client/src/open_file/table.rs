@@ -115,6 +115,16 @@ impl OpenFiles {
         self.list_buffers(inode).iter().any(|buffer| buffer.lock_state().has_writers())
     }
 
+    /// The ids and inodes of those that are not fenced.
+    pub fn list_writable_handles(&self) -> Vec<(u64, Inode)> {
+        let mut handles = Vec::new();
+        for buffer in self.list_all_buffers().into_iter().filter(|buffer| buffer.check_not_fenced().is_ok()) {
+            let inode = buffer.get_inode();
+            handles.extend(buffer.lock_state().handles.iter_writer_ids().map(|id| (id, inode)));
+        }
+        handles
+    }
+
     pub(super) fn get_buffer(&self, id: BufferId) -> Option<Rc<Buffer>> {
         self.buffers.borrow().get(&id)?.upgrade()
     }

@@ -12,7 +12,7 @@ use std::time::Duration;
 use pandofs_crdt::Inode;
 use pandofs_protocol::{
     Acquisition, Call, Credentials, HANDLE_LEASE_TIME, HANDLE_RENEWAL_INTERVAL, HandleRenewal, HandleTicket, Reply,
-    Request, Response, is_directory_inode,
+    Request, Response, WritableHandle, is_directory_inode,
 };
 use pandofs_runtime::HashMap;
 use pandofs_store::{Store, StoreError};
@@ -32,6 +32,8 @@ struct LeaseSet {
     complete_before: u64,
     /// The number of the newest ticket of each inode.
     numbers: HashMap<Inode, u64>,
+    /// By id, the inode of each writable handle and the timestamp of its opening.
+    writers: HashMap<u64, (Inode, u64)>,
 }
 
 /// The number of sets that contain each inode.
@@ -87,6 +89,24 @@ impl Leases {
         sets.flat_map(|(_, set)| set.numbers.keys().copied()).filter(|&inode| is_directory_inode(inode)).collect()
     }
 
+    /// The files that are open for writing, each with the timestamp of an opening. Omits the holders that have been silent for `max_silence`.
+    pub fn list_writers(&self, shard: ShardId, now: Duration, max_silence: Duration) -> Vec<(Inode, u64)> {
+        let sets = self.sets.iter().filter(|((other, _), set)| {
+            *other == shard && self.pauses.get_running_time(set.renewed_at..now) < max_silence
+        });
+        sets.flat_map(|(_, set)| set.writers.values().copied()).collect()
+    }
+
+    /// Call after `renewal` was applied. A known handle keeps its timestamp, so that a clock step does not change it.
+    fn replace_writers(&mut self, renewal: &HandleRenewal, handles: &[WritableHandle], timestamp: u64) {
+        let set = self.sets.get_mut(&(renewal.shard, renewal.ticket.holder));
+        let Some(set) = set.filter(|set| renewal.ticket.number >= set.complete_before) else { return };
+        let describe_handle = |&WritableHandle { id, inode, age_nanoseconds }| {
+            (id, (inode, set.writers.get(&id).map_or(timestamp.saturating_sub(age_nanoseconds), |known| known.1)))
+        };
+        set.writers = handles.iter().map(describe_handle).collect();
+    }
+
     /// Drops the sets that have expired, or are from an earlier leadership.
     pub fn prune_sets(&mut self, store: &Store) {
         let now = store.router.runtime.get_monotonic_time();
@@ -111,7 +131,13 @@ impl Leases {
             return;
         };
         let renewed_at = store.router.runtime.get_monotonic_time();
-        let create_set = || LeaseSet { leading_since, renewed_at, complete_before: 0, numbers: HashMap::default() };
+        let create_set = || LeaseSet {
+            leading_since,
+            renewed_at,
+            complete_before: 0,
+            numbers: HashMap::default(),
+            writers: HashMap::default(),
+        };
         let set = self.sets.entry(key).or_insert_with(create_set);
         (set.leading_since, set.renewed_at) = (leading_since, renewed_at);
         if number < set.complete_before {
@@ -152,10 +178,16 @@ pub(crate) fn can_lack_lease(store: &Store, shard: ShardId, opened_at: u64) -> b
 }
 
 impl NamespaceService {
-    pub async fn renew_handles(&self, renewal: &HandleRenewal) -> Result<(), StoreError> {
+    pub async fn renew_handles(&self, renewal: &HandleRenewal, writers: &[WritableHandle]) -> Result<(), StoreError> {
         // After a change of leader, the holder must go on to the new one.
         self.store.reads.read(renewal.shard, |_| Ok(())).await?;
-        self.state.leases.borrow_mut().apply_renewal(&self.store, renewal);
+        let (router, mut leases) = (&self.store.router, self.state.leases.borrow_mut());
+        leases.apply_renewal(&self.store, renewal);
+        leases.replace_writers(
+            renewal,
+            writers,
+            router.runtime.get_wall_time().max(router.clock.get_highest_timestamp()),
+        );
         Ok(())
     }
 

@@ -159,6 +159,12 @@ impl FileLeaders {
         self.get_leader(shard).ok().is_none_or(|leader| leader.get_machine().is_edited(inode))
     }
 
+    /// For how long this leader of `shard` has not heard from `holder`.
+    pub fn get_silence(&self, shard: ShardId, holder: HolderId) -> Result<Duration, StoreError> {
+        let leader = self.get_leader(shard)?;
+        Ok(leader.get_time().saturating_sub(leader.get_machine().get_heard_time(holder)))
+    }
+
     pub fn observe_writes(&self, shard: ShardId, writes: &WriteBatch) {
         let Ok(leader) = self.get_leader(shard) else { return };
         for write in writes.iter() {

@@ -66,7 +66,11 @@ impl NamespaceService {
                 Box::pin(self.test_lock(shard, user.holder, handle, *holder, *lock)).await
             }
             Call::RenewHandles(renewal) => {
-                Box::pin(self.renew_handles(renewal)).await?;
+                Box::pin(self.renew_handles(renewal, &[])).await?;
+                Ok(Reply::Done)
+            }
+            Call::RenewWriters(renewal, handles) => {
+                Box::pin(self.renew_handles(renewal, handles)).await?;
                 Ok(Reply::Done)
             }
             Call::RenewLocks { inode, holder } => Box::pin(self.renew_locks(shard, *inode, *holder)).await,

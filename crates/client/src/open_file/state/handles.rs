@@ -283,6 +283,10 @@ impl Handles {
         self.iter_writers().count()
     }
 
+    pub fn iter_writer_ids(&self) -> impl Iterator<Item = HandleId> {
+        self.handles.iter().filter(|(_, handle)| handle.is_writable()).map(|(&id, _)| id)
+    }
+
     pub fn has_reader(&self) -> bool {
         self.handles.values().any(|handle| handle.access != AccessMask::WRITE)
     }

@@ -312,6 +312,10 @@ impl Machine {
         self.sessions.get_id(holder)
     }
 
+    pub fn get_heard_time(&self, holder: HolderId) -> Duration {
+        self.sessions.get_heard_time(holder)
+    }
+
     pub fn get_row(&self, inode: Inode) -> Option<DelegationRow> {
         self.files.get(&inode)?.get_row()
     }

@@ -26,7 +26,8 @@ pub struct HandleRenewal {
     pub inodes: Vec<Inode>,
 }
 
-/// A handle that is open for writing, whether or not its client has the file's delegation.
+/// A handle that is open for writing, whether or not its client has the file's delegation. Its first and its last
+/// truncation each count as a further handle.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct WritableHandle {
     /// Unique for its holder.

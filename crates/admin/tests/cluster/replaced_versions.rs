@@ -1150,6 +1150,22 @@ fn a_discarded_version_stays_after_a_duplicate_descriptor_of_its_successor_is_cl
 }
 
 #[test]
+fn a_discarded_version_stays_while_a_handle_that_has_truncated_it_late_is_open() {
+    check_old_version_survives(async |fixture, austin, _| {
+        let file = open_path(austin, "out/f", OpenOptions::WRITE).await;
+        file.sync().await.unwrap();
+        for size in [0, 50_000] {
+            fixture.cluster.simulation.sleep(TIMEOUT).await;
+            file.set_size(size).await.unwrap();
+            file.append(&fixture.generate_bytes(100_000)).await.unwrap();
+            file.sync().await.unwrap();
+        }
+        fixture.cluster.simulation.sleep(TIMEOUT).await;
+        file
+    });
+}
+
+#[test]
 fn the_version_of_an_unfinished_rewrite_is_freed_after_its_client_is_killed() {
     run_test(41, async |fixture| {
         let process = fixture.cluster.simulation.start_client(AUSTIN, true);

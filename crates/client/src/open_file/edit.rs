@@ -48,6 +48,9 @@ impl Edit<'_> {
         let buffer = &self.file.buffer;
         let kind =
             if size == 0 { EditKind::Rewrite(self.caller.client.thread, buffer.get_time()) } else { EditKind::Write };
+        if size < self.file.get_size() {
+            self.file.record_event(HandleEvent::Truncated(buffer.get_table().allocate_ticket()));
+        }
         self.apply_change(kind, || buffer.editor.set_size(size))
     }
 

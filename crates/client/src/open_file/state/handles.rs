@@ -58,6 +58,8 @@ pub(crate) enum HandleEvent {
     Edited {
         has_lock: bool,
     },
+    /// The handle has shortened the file. The value is unique, like a handle's id.
+    Truncated(u64),
     StartedClose,
     ReportedCloseError,
 }
@@ -90,6 +92,8 @@ struct Handle {
     is_last_edit_unlocked: bool,
     /// Its last `close` has returned an error to the program, and no edit has followed.
     has_failed_close: bool,
+    /// Those of its first and its last [`HandleEvent::Truncated`].
+    truncation_ids: Option<[u64; 2]>,
     /// Set if the handle is *outdated*: the size of the version that it has not read.
     unread_size: Option<u64>,
     /// Set from a move until the next use.
@@ -128,6 +132,7 @@ impl Handles {
             is_opening: false,
             is_last_edit_unlocked: false,
             has_failed_close: false,
+            truncation_ids: None,
             unread_size: None,
             former: None,
             jobs: Vec::new(),
@@ -155,6 +160,7 @@ impl Handles {
             HandleEvent::Edited { has_lock } => {
                 (handle.is_last_edit_unlocked, handle.has_failed_close, handle.former) = (!has_lock, false, None)
             }
+            HandleEvent::Truncated(id) => handle.truncation_ids.get_or_insert([id; 2])[1] = id,
             HandleEvent::StartedClose => handle.has_failed_close = false,
             HandleEvent::ReportedCloseError => handle.has_failed_close = true,
         }
@@ -283,8 +289,12 @@ impl Handles {
         self.iter_writers().count()
     }
 
+    /// A truncation starts a rewrite as an opening does, so it counts as a further handle.
     pub fn iter_writer_ids(&self) -> impl Iterator<Item = HandleId> {
-        self.handles.iter().filter(|(_, handle)| handle.is_writable()).map(|(&id, _)| id)
+        self.handles
+            .iter()
+            .filter(|(_, handle)| handle.is_writable())
+            .flat_map(|(&id, handle)| handle.truncation_ids.into_iter().flatten().chain([id]))
     }
 
     pub fn has_reader(&self) -> bool {

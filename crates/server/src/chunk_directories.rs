@@ -4,14 +4,14 @@
 //! opened. A new directory below another one is not created, because its disk would later be mounted over it.
 
 use std::collections::BTreeMap;
-use std::os::unix::fs::MetadataExt;
+use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::{fs, io};
 
 use pandofs_runtime::disk::Disk;
 use pandofs_runtime_host::HostDisk;
 use pandofs_transport::Plane;
+use rustix::fs::{AtFlags, CWD, StatxFlags, statx};
 
 use crate::data_directory::{DataDirectory, NodeIdentity, attach_path, has_identity};
 use crate::{DiskMonitor, DiskRole, ServerError};
@@ -74,14 +74,17 @@ pub(crate) fn open_chunk_directories(
     Ok(directories)
 }
 
-/// The top of the file system that holds `path`, or would hold it.
+/// The top of the mount that holds `path`, or would hold it. Before Linux 5.8, a bind mount within one file system is not detected.
 fn find_mount_point(path: &Path) -> String {
     let existing = path.ancestors().find_map(|ancestor| ancestor.canonicalize().ok()).unwrap_or_default();
-    let find_device = |path: &Path| fs::metadata(path).ok().map(|metadata| metadata.dev());
-    let device = find_device(&existing);
+    let find_mount_id = |path: &Path| {
+        let status = statx(CWD, path, AtFlags::empty(), StatxFlags::MNT_ID).ok()?;
+        Some((status.stx_dev_major, status.stx_dev_minor, status.stx_mnt_id))
+    };
+    let mount_id = find_mount_id(&existing);
     existing
         .ancestors()
-        .take_while(|ancestor| find_device(ancestor) == device)
+        .take_while(|ancestor| find_mount_id(ancestor) == mount_id)
         .last()
         .unwrap_or(path)
         .display()

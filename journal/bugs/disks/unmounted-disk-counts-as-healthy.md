@@ -8,3 +8,6 @@ Found by a model tester.
   an absent disk. A replaced disk at the same mount point needs no further step, which an id for each disk would have required.
 - **Cost.** None.
 - **Test.** `tests/cases/unmounted_chunk_disk_counts_as_healthy.py`.
+
+The first fix compared only device numbers, so it missed a bind mount within one file system, and the case failed in one run. It now compares mount ids too,
+which Linux has had since 5.8.

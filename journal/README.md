@@ -127,6 +127,7 @@ describe the code as it was when they were written. [The manual](../README.md#do
 - [Tools that write through a mount](writing-tools.md)
 - [Path walks, traversals and absent names through a mount](path-walks.md)
 - [What the fixes of 0.3.0 cost](cost-of-0.3.0.md)
+- [What the fixes of 0.5.0 cost](cost-of-0.5.0.md)
 
 ## Testing
 

@@ -79,6 +79,7 @@ impl File {
             let jobs = buffer.list_uninformed_jobs();
             buffer.lock_state().mark_unguarded_edits(&jobs);
             buffer.remove_handle(id);
+            buffer.reject_dependent_edits();
             buffer.reject_unguarded_edits();
             return None;
         }

@@ -115,6 +115,7 @@ describe the code as it was when they were written. [The manual](../README.md#do
 - [The CPU cost of a local call](local-call-cost.md)
 - [Where the time of a local call goes](local-calls.md)
 - [Log and network batching](log-and-network-batching.md)
+- [Event loops that work in cycles](event-loop-cycles.md)
 - [A budget for messages](message-budget.md)
 - [Commits and round trips for small files](small-files.md)
 - [Speed of the file data path](data-path-speed.md)
@@ -123,6 +124,7 @@ describe the code as it was when they were written. [The manual](../README.md#do
 - [File data on several threads and disks](parallel-data-path.md)
 - [Collection of file data at the firm's size](chunk-collection.md)
 - [Latency through a mount](mount-latency.md)
+- [Nodes that poll for a serial caller](polling-nodes.md)
 - [The requests behind a call through a mount](mount-requests.md)
 - [Tools that write through a mount](writing-tools.md)
 - [Path walks, traversals and absent names through a mount](path-walks.md)

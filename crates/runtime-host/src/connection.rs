@@ -16,6 +16,7 @@ use bytes::BytesMut;
 use tokio::io::{AsyncReadExt, AsyncWrite};
 use tokio::time::{Instant, Sleep, sleep_until};
 
+use crate::cycles::OutputGate;
 use crate::frame::Frame;
 use crate::handshake::Stream;
 use crate::send_queue::SendQueue;
@@ -43,6 +44,7 @@ struct Connection<'a, F> {
     queue: &'a SendQueue,
     handle_frame: F,
     input: BytesMut,
+    output_gate: OutputGate,
     is_ticking: bool,
     has_read_in_tick: bool,
     has_written_in_tick: bool,
@@ -66,6 +68,7 @@ pub(crate) async fn run_connection(
         queue,
         handle_frame,
         input: BytesMut::new(),
+        output_gate: OutputGate::default(),
         is_ticking: true,
         has_read_in_tick: false,
         has_written_in_tick: false,
@@ -130,8 +133,14 @@ impl<F: FnMut(Frame) -> io::Result<()>> Connection<'_, F> {
     }
 
     fn write_frames(&mut self, context: &mut Context<'_>) -> io::Result<()> {
+        if self.queue.poll_frames(context).is_ready() && self.output_gate.poll_open(context).is_pending() {
+            return Ok(());
+        }
         while self.queue.poll_write(context, Pin::new(&mut self.stream))?.is_ready() {
             (self.has_written_in_tick, self.has_written_since_read, self.unacknowledged_frame_count) = (true, true, 0);
+        }
+        if self.queue.is_empty() {
+            self.output_gate.reset();
         }
         if self.unacknowledged_frame_count > MAX_UNACKNOWLEDGED_FRAME_COUNT {
             self.unacknowledged_frame_count = 0;

@@ -32,6 +32,7 @@ impl Dispatcher {
             Service::Raft => count!("requests.raft"),
             Service::Merge => count!("requests.merge"),
             Service::Stream => count!("requests.stream"),
+            Service::Leadership | Service::SiteMap | Service::Forward => count!("requests.routing"),
             _ => count!("requests.other"),
         }
         count!("requests.bytes", payload.len());

@@ -1,7 +1,7 @@
 //! The frames that follow the handshake.
 //!
 //! A frame is a header and a payload. The header holds, big-endian: the payload length (`u32`), the kind (`u8`), the
-//! service of a request or the status of a reply (`u8`), and the call id (`u64`, 0 if no reply is expected).
+//! service of a request, the status of a reply or the hop count of a hint (`u8`), and the call id (`u64`, 0 if no reply is expected).
 
 use std::io;
 use std::num::NonZeroU64;
@@ -17,6 +17,7 @@ pub(crate) const ZERO_COPY_BYTES: usize = 16 << 10;
 const KIND_PING: u8 = 0;
 const KIND_REQUEST: u8 = 1;
 const KIND_REPLY: u8 = 2;
+const KIND_POLLING_HINT: u8 = 3;
 
 const STATUS_OK: u8 = 0;
 const STATUS_NOT_SENT: u8 = 1;
@@ -29,8 +30,19 @@ pub(crate) type Reply = Result<Bytes, CallError>;
 #[derive(Clone, Debug, PartialEq)]
 pub(crate) enum Frame {
     Ping,
-    Request { call: Option<CallId>, service: Service, payload: Bytes },
-    Reply { call: CallId, reply: Reply },
+    Request {
+        call: Option<CallId>,
+        service: Service,
+        payload: Bytes,
+    },
+    Reply {
+        call: CallId,
+        reply: Reply,
+    },
+    /// The next request belongs to a serial caller: see [`crate::busy_polling`]. From protocol 5 on.
+    PollingHint {
+        hop_count: u8,
+    },
 }
 
 pub(crate) fn create_protocol_error(message: String) -> io::Error {
@@ -42,6 +54,7 @@ impl Frame {
     pub fn encode_header(self, output: &mut BytesMut) -> Bytes {
         let (kind, detail, call, payload) = match self {
             Self::Ping => (KIND_PING, 0, None, Bytes::new()),
+            Self::PollingHint { hop_count } => (KIND_POLLING_HINT, hop_count, None, Bytes::new()),
             Self::Request { call, service, payload } => (KIND_REQUEST, service as u8, call, payload),
             Self::Reply { call, reply } => {
                 let status = match reply {
@@ -81,6 +94,7 @@ impl Frame {
         };
         let frame = match (kind, detail, call) {
             (KIND_PING, 0, None) => Some(Self::Ping),
+            (KIND_POLLING_HINT, hop_count, None) => Some(Self::PollingHint { hop_count }),
             (KIND_REQUEST, ..) => decode(&[detail]).ok().map(|service| Self::Request { call, service, payload }),
             (KIND_REPLY, STATUS_OK, Some(call)) => Some(Self::Reply { call, reply: Ok(payload) }),
             (KIND_REPLY, STATUS_NOT_SENT, Some(call)) => Some(Self::Reply { call, reply: Err(CallError::NotSent) }),
@@ -101,6 +115,7 @@ mod tests {
         let call = CallId::MAX;
         let mut frames = vec![
             Frame::Ping,
+            Frame::PollingHint { hop_count: 2 },
             Frame::Request { call: None, service: Service::Raft, payload: Bytes::new() },
             Frame::Request { call: Some(call), service: Service::NodeStatus, payload: vec![7; ZERO_COPY_BYTES].into() },
         ];

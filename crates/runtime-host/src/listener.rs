@@ -17,6 +17,7 @@ use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 
 use crate::bulk_connection::run_bulk_connection;
+use crate::busy_polling::handle_hint;
 use crate::connection::{Side, run_connection};
 use crate::dispatch::Dispatcher;
 use crate::frame::{Frame, create_protocol_error};
@@ -116,6 +117,7 @@ async fn serve_connection(
     let handle_frame = |frame| {
         match frame {
             Frame::Ping => {}
+            Frame::PollingHint { hop_count } => handle_hint(hop_count),
             Frame::Request { call, service, payload } => {
                 let send_reply = call.map(|call| {
                     let queue = Rc::downgrade(&queue);

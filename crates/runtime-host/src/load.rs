@@ -24,6 +24,11 @@ fn record_interval(is_running: bool) -> f32 {
     average
 }
 
+/// Like [`get_utilization`], as of the last call of this module.
+pub(crate) fn get_recorded_utilization() -> f32 {
+    UTILIZATION.get().0
+}
+
 pub(crate) fn get_busy_time() -> Duration {
     BUSY_TIME.get()
 }

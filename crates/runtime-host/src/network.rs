@@ -15,6 +15,7 @@ use pandofs_transport::{
 use tokio::sync::oneshot;
 use tokio::task::JoinSet;
 
+use crate::busy_polling::find_hint_hop_count;
 use crate::calls::PendingCalls;
 use crate::connect_limit::ConnectLimit;
 use crate::dispatch::Dispatcher;
@@ -280,7 +281,15 @@ impl HostNetwork {
             .select_peer(destination, service, is_bulk)
             .filter(|peer| peer.admit_request())
             .ok_or(CallError::NotSent)?;
-        peer.queue.push_frame(Frame::Request { call: register_call(&peer.calls)?, service, payload });
+        let call = register_call(&peer.calls)?;
+        if let Some(hop_count) = find_hint_hop_count()
+            && matches!(service, Service::Namespace | Service::Transaction | Service::Raft)
+            && self.identity.get_site() == Some(destination.node.site)
+            && self.get_protocol_gate().is_open()
+        {
+            peer.queue.push_frame(Frame::PollingHint { hop_count });
+        }
+        peer.queue.push_frame(Frame::Request { call, service, payload });
         Ok(())
     }
 

@@ -147,7 +147,9 @@ impl Peer {
         match frame {
             Frame::Ping => {}
             Frame::Reply { call, reply } => self.calls.complete_call(call, reply),
-            Frame::Request { .. } => return Err(create_protocol_error("the acceptor sent a request".into())),
+            Frame::Request { .. } | Frame::PollingHint { .. } => {
+                return Err(create_protocol_error("the acceptor sent a request".into()));
+            }
         }
         Ok(())
     }

@@ -10,11 +10,12 @@ use std::time::{Duration, Instant, SystemTime};
 use futures_util::FutureExt;
 use futures_util::future::{Either, select};
 use pandofs_runtime::{LocalBoxFuture, Runtime, SharedRuntime};
-use tokio::runtime::{Builder, Handle, LocalOptions};
+use tokio::runtime::{Builder, LocalOptions};
 use tokio::sync::mpsc;
 
-use crate::load;
+use crate::log_writer::LogWriter;
 use crate::turns::measure_turns;
+use crate::{cycles, load};
 
 /// Threads are started on demand, up to this number.
 const BLOCKING_THREAD_LIMIT: usize = 16;
@@ -46,8 +47,7 @@ static COMPUTATION_POOL: LazyLock<tokio::runtime::Runtime> = LazyLock::new(|| {
 
 struct HostRuntime {
     start: Instant,
-    /// Its blocking pool has one thread, whose stack and heap therefore stay in the caches.
-    log_writer: Handle,
+    log_writer: LogWriter,
     panic_sender: mpsc::Sender<Box<dyn Any + Send>>,
 }
 
@@ -59,21 +59,19 @@ pub fn run_on_runtime<T>(main: impl AsyncFnOnce(SharedRuntime) -> T) -> T {
 
 /// Like [`run_on_runtime`], with up to `blocking_thread_limit` threads for blocking work.
 pub fn run_with_thread_limit<T>(blocking_thread_limit: usize, main: impl AsyncFnOnce(SharedRuntime) -> T) -> T {
-    let log_writer = Builder::new_current_thread()
-        .max_blocking_threads(1)
-        .thread_name("log-writer")
-        .build()
-        .expect("a runtime without drivers needs no file descriptor");
     let event_loop = Builder::new_current_thread()
         .enable_all()
         .max_blocking_threads(blocking_thread_limit)
         .thread_name("blocking")
-        .on_thread_park(load::record_park)
+        .on_thread_park(|| {
+            load::record_park();
+            cycles::handle_idle_loop();
+        })
         .on_thread_unpark(load::record_unpark)
         .build_local(LocalOptions::default())
         .expect("the process has file descriptors for an event loop");
     let (panic_sender, mut panic_receiver) = mpsc::channel(1);
-    let runtime = Rc::new(HostRuntime { start: Instant::now(), log_writer: log_writer.handle().clone(), panic_sender });
+    let runtime = Rc::new(HostRuntime { start: Instant::now(), log_writer: LogWriter::default(), panic_sender });
     event_loop.block_on(async {
         match select(pin!(main(runtime.clone())), pin!(panic_receiver.recv())).await {
             Either::Left((output, _)) => output,
@@ -97,6 +95,10 @@ impl Runtime for HostRuntime {
 
     fn get_utilization(&self) -> f32 {
         load::get_utilization()
+    }
+
+    fn register_call(&self) -> Option<Rc<()>> {
+        Some(cycles::register_call())
     }
 
     fn get_busy_time(&self) -> Duration {
@@ -133,7 +135,7 @@ impl Runtime for HostRuntime {
     }
 
     fn spawn_log_write(&self, job: Box<dyn FnOnce() + Send>) {
-        self.log_writer.spawn_blocking(job);
+        self.log_writer.spawn_write(job);
     }
 
     fn spawn_background(&self, job: Box<dyn FnOnce() + Send>) {

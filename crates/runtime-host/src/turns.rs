@@ -13,7 +13,9 @@ pub(crate) async fn measure_turns<T>(task: impl Future<Output = T>) -> T {
     poll_fn(|context| {
         let start = Instant::now();
         let result = task.as_mut().poll(context);
-        record_turn(start.elapsed());
+        let end = Instant::now();
+        record_turn(end - start);
+        crate::cycles::handle_turn_end(end);
         result
     })
     .await

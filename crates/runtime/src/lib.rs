@@ -40,6 +40,11 @@ pub trait Runtime {
         0.0
     }
 
+    /// Counts a call as pending on this thread until the result is dropped. With many, the thread batches its input and output.
+    fn register_call(&self) -> Option<Rc<()>> {
+        None
+    }
+
     /// The total time in which this thread was not waiting for events.
     fn get_busy_time(&self) -> Duration {
         Duration::ZERO

@@ -309,11 +309,14 @@ pub fn register_shard_service_with_polls<Q, R, F>(
             Ok(envelope) if envelope.shard.0 <= last_shard && envelope.timestamp < TIMESTAMP_LIMIT => envelope,
             _ => return responder(Err(CallError::Rejected)),
         };
-        let limit = if is_poll(&body) { &poll_limit } else { &call_limit };
+        let is_poll = is_poll(&body);
+        let limit = if is_poll { &poll_limit } else { &call_limit };
+        let is_call = !is_poll && matches!(service, Service::Namespace | Service::Transaction);
+        let registration = is_call.then(|| router.runtime.register_call());
         let (permit, clock) = (limit.try_admit_request(caller.role, payload.len()), router.clock.clone());
         let is_admitted = permit.is_some();
         let send_reply = move |body: Result<R, RouteError>| {
-            drop(permit);
+            drop((permit, registration));
             responder(Ok(encode(&Envelope::new(shard, clock.get_highest_timestamp(), body))));
         };
         let is_unconfirmed = matches!(caller.role, Role::Client { .. }) && router.exceeds_client_lead(timestamp);

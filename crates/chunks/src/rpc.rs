@@ -30,6 +30,8 @@ const LOCAL_OVERDUE_TIMEOUT: Duration = Duration::from_millis(200);
 pub const REMOTE_OVERDUE_TIMEOUT: Duration = Duration::from_millis(800);
 const QUORUM_FAILURE_LIFETIME: Duration = Duration::from_secs(60);
 const MIN_PING_INTERVAL: Duration = Duration::from_millis(100);
+/// Unanswered pings that are further apart than this do not show that the node was silent between them.
+const MAX_PING_GAP: Duration = Duration::from_secs(2);
 /// A call looks for a forwarder after this much silence.
 const FORWARDING_DELAY: Duration = Duration::from_secs(1);
 /// Encrypting and sending this many bytes takes longer than passing them to another thread.
@@ -49,6 +51,8 @@ struct NodeHealth {
     is_suspect: Cell<bool>,
     is_overdue: Cell<bool>,
     next_ping_time: Cell<Duration>,
+    /// The start of the current series of unanswered pings.
+    first_unanswered_ping_time: Cell<Option<Duration>>,
     quorum_failure_time: Cell<Option<Duration>>,
     forwarder: Cell<Option<NodeId>>,
     forwarder_found: Notify,
@@ -61,6 +65,7 @@ impl NodeHealth {
     fn record_reply(&self) {
         self.reply_count.set(self.reply_count.get() + 1);
         self.search_count.set(0);
+        self.first_unanswered_ping_time.set(None);
         self.is_suspect.set(false);
         self.is_overdue.set(false);
     }
@@ -129,6 +134,15 @@ impl Rpc {
     /// can send a chunk over the WAN twice.
     pub async fn wait_until_overdue_for_shipping(&self, node: NodeId) {
         self.wait_for_silence(node, || REMOTE_OVERDUE_TIMEOUT, |health| health.is_overdue.get()).await;
+    }
+
+    /// Completes once `node` is overdue and has answered no ping for `timeout`. The pings of earlier callers count too.
+    pub async fn wait_until_pings_unanswered(&self, node: NodeId, timeout: Duration) {
+        let health = self.get_health(node);
+        let has_expired = |first_ping_time| self.runtime.get_monotonic_time() >= first_ping_time + timeout;
+        while !(self.check_overdue(node) && health.first_unanswered_ping_time.get().is_some_and(has_expired)) {
+            self.runtime.sleep(LOCAL_OVERDUE_TIMEOUT).await;
+        }
     }
 
     /// Makes `node` overdue and completes once it has been silent for the timeout. It also completes if `is_known_silent`.
@@ -221,7 +235,8 @@ impl Rpc {
         if now < health.next_ping_time.get() {
             return;
         }
-        health.next_ping_time.set(now + MIN_PING_INTERVAL);
+        let has_gap = now > health.next_ping_time.replace(now + MIN_PING_INTERVAL) + MAX_PING_GAP;
+        health.first_unanswered_ping_time.update(|time| time.filter(|_| !has_gap).or(Some(now)));
         for forwarder in [None].into_iter().chain(health.forwarder.get().map(Some)) {
             let (reply, health) =
                 (self.call_through(forwarder, node, encode_message(&Request::Ping, &[])), health.clone());

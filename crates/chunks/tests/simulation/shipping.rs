@@ -110,6 +110,27 @@ fn one_local_replica_does_not_count_as_shipped() {
 }
 
 #[test]
+fn a_repeated_search_does_not_wait_again_for_a_silent_site() {
+    Simulation::run(4, async |simulation| {
+        let cluster = Cluster::start(simulation, 2, 3).await;
+        let (manifest, content) = cluster.write_file(64 << 10, ChunkOptions::default()).await;
+        let receiver = cluster.start_client(REMOTE, ChunkOptions::default());
+        simulation.cut_link(HOME, REMOTE);
+        let cut_time = simulation.get_time();
+        while simulation.get_time() < cut_time + Duration::from_secs(40) {
+            let start_time = simulation.get_time();
+            assert_eq!(receiver.ensure_content_local(&manifest, HOME, PRIORITY).await, Err(ChunkError::Unavailable));
+            let duration = simulation.get_time() - start_time;
+            let is_repetition = start_time > cut_time + Duration::from_secs(6);
+            assert!(!is_repetition || duration < Duration::from_secs(1), "a search took {duration:?}");
+            simulation.sleep(Duration::from_millis(250)).await;
+        }
+        simulation.heal_network();
+        cluster.assert_content(REMOTE, &manifest, &content).await;
+    });
+}
+
+#[test]
 fn a_read_waits_for_a_short_partition() {
     Simulation::run(4, async |simulation| {
         let cluster = Cluster::start(simulation, 2, 3).await;

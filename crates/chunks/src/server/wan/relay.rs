@@ -17,7 +17,7 @@ use super::piece::{RangePart, encode_parts};
 use crate::chunk::ChunkId;
 use crate::placement::{list_fallback_nodes, list_members, place_chunk};
 use crate::protocol::{Reply, Request, encode_message};
-use crate::replicas::Replicas;
+use crate::replicas::{REMOTE_SILENCE_TIMEOUT, Replicas};
 use crate::server::store::Store;
 use crate::wan_protocol::{ChunkRange, MAX_REQUEST_MARGIN, WanReply, WanRequest};
 
@@ -31,7 +31,8 @@ pub fn select_relay(replicas: &Replicas, node: NodeId, site: SiteId) -> NodeId {
     (0..REPLICA_COUNT).map(get_relay).find(|&relay| !replicas.rpc.check_overdue(relay)).unwrap_or_else(|| get_relay(0))
 }
 
-/// The nodes of all sites from which `node` can read `chunk`, in the order of their answers.
+/// The nodes of all sites from which `node` can read `chunk`, in the order of their answers. A repeated search does not wait
+/// again for a site that is still silent.
 pub fn find_sources(replicas: &Replicas, node: NodeId, chunk: ChunkId) -> impl Stream<Item = NodeId> {
     let search_site = move |site| {
         let sources = async move {
@@ -40,7 +41,9 @@ pub fn find_sources(replicas: &Replicas, node: NodeId, chunk: ChunkId) -> impl S
                 true => (None, list_members(&replicas.membership, site)),
                 false => ask_relay(replicas, select_relay(replicas, node, site), chunk).await,
             };
-            stream::iter(relay).chain(replicas.find_holders(chunk, candidates))
+            let wait_for_silence = |&node| replicas.rpc.wait_until_pings_unanswered(node, REMOTE_SILENCE_TIMEOUT);
+            let silence = join_all(candidates.iter().map(wait_for_silence));
+            stream::iter(relay).chain(replicas.find_holders(chunk, candidates).take_until(silence))
         };
         stream::once(sources).flatten().boxed_local()
     };

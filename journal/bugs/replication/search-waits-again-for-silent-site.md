@@ -7,7 +7,11 @@ Found by CI, in which `each_incomplete_file_waits_for_timeout` failed now and th
   connection happened to be in its backoff. The kernel repeats a failed read-ahead, which added a further search.
 - **Fix.** A search stops waiting for a site once all its candidates have answered no ping for 4 s, and the pings of earlier searches count. A
   pause of 2 s between two pings starts the count again, so an old verdict is never used.
-- **Cost.** A search that starts in the round trip after a heal can fail. Its callers repeat it.
-- **Test.** `a_repeated_search_does_not_wait_again_for_a_silent_site`, and the case.
+- **Second cause.** With that fix alone, 4 of 14 runs still failed, at a load average of 300. Parts of a file had arrived, so a read waited 5 s for
+  a failed read-ahead and succeeded, and a later one waited 5 s for another chunk. A client now remembers one time of giving up, and not one for each chunk.
+  The coordinator must still confirm for each chunk that only absent sites can have it.
+- **Cost.** A search that starts in the round trip after a heal can fail. Its callers repeat it. A read within a second of another one's failure does
+  not wait for a link that has just returned.
+- **Test.** `a_repeated_search_does_not_wait_again_for_a_silent_site`, `reads_of_different_chunks_share_the_wait_for_an_absent_site`, and the case.
 
 Wrong guess: the case prints status 0 for the reads, so I first suspected a leak in the partition. `cksum` of coreutils 9.1 ignores read errors.

@@ -105,6 +105,8 @@ pub struct Cluster {
     pub server_traffic: Rc<Traffic>,
     /// What the metadata of a site would say.
     pub collection_epoch: Rc<Cell<u64>>,
+    /// Likewise.
+    pub absent_sites: Rc<RefCell<Vec<SiteId>>>,
     storage: BTreeMap<NodeId, (SimulatedDisk, Arc<MemoryEngine>)>,
     /// Used from the next start of each node on.
     pub further_disks: RefCell<BTreeMap<NodeId, Vec<SimulatedDisk>>>,
@@ -122,6 +124,7 @@ impl Cluster {
             client_traffic: Rc::default(),
             server_traffic: Rc::default(),
             collection_epoch: Rc::default(),
+            absent_sites: Rc::default(),
             further_disks: RefCell::default(),
             processes: RefCell::default(),
         };
@@ -151,7 +154,11 @@ impl Cluster {
         disks.extend(self.further_disks.borrow().get(&node).into_iter().flatten().map(SimulatedDisk::to_shared));
         let site_epoch = self.collection_epoch.clone();
         let epoch_source: EpochSource = Rc::new(move |_| Box::pin(std::future::ready(Some(site_epoch.get()))));
-        ChunkServer::start(runtime, network, self.layout.clone(), node, disks, database, epoch_source).await.map(drop)
+        let server =
+            ChunkServer::start(runtime, network, self.layout.clone(), node, disks, database, epoch_source).await?;
+        let absent_sites = self.absent_sites.clone();
+        server.set_absent_site_source(Box::new(move || Box::pin(std::future::ready(absent_sites.borrow().clone()))));
+        Ok(())
     }
 
     pub fn get_process(&self, node: NodeId) -> Process {

@@ -131,6 +131,28 @@ fn a_repeated_search_does_not_wait_again_for_a_silent_site() {
 }
 
 #[test]
+fn reads_of_different_chunks_share_the_wait_for_an_absent_site() {
+    Simulation::run(4, async |simulation| {
+        let cluster = Cluster::start(simulation, 2, 3).await;
+        let files = join_all([0; 16].map(|_| cluster.write_file(64 << 10, ChunkOptions::default()))).await;
+        let reader = cluster.start_client(REMOTE, ChunkOptions::default());
+        simulation.cut_link(HOME, REMOTE);
+        cluster.absent_sites.replace(vec![HOME]);
+        let measure_failure = async |index: usize| {
+            let start_time = simulation.get_time();
+            assert_eq!(reader.read_range(&files[index].0, 0, usize::MAX).await, Err(ChunkError::Unavailable));
+            simulation.get_time() - start_time
+        };
+        assert!(measure_failure(0).await >= Duration::from_secs(5));
+        // The other coordinators have yet to find the site silent.
+        let durations = join_all((1..files.len()).map(measure_failure)).await;
+        assert!(durations.iter().any(|duration| *duration < Duration::from_secs(2)), "{durations:?}");
+        simulation.sleep(Duration::from_secs(1)).await;
+        assert!(measure_failure(0).await >= Duration::from_secs(5));
+    });
+}
+
+#[test]
 fn a_read_waits_for_a_short_partition() {
     Simulation::run(4, async |simulation| {
         let cluster = Cluster::start(simulation, 2, 3).await;

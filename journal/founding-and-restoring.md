@@ -23,7 +23,7 @@ The command removes the file after all nodes have answered, and before it sends 
 create the file again. `dev up` uses the opposite order, because it mounts nothing in between.
 
 One way to a second history remains, and takes three faults. All disks of a site are emptied, the authority is restored from before the site's creation, and an
-operator creates the site again while it reaches no site that has heard of it or of a holder of its writes.
+operator creates the site again while it reaches no site that has heard of it or of a holder of its writes. The command now [detects most such restores](second-histories.md#a-second-founding-proof-at-the-authority).
 
 An added site still starts without a permission. It must answer other sites before its import, and serves nothing until then.
 

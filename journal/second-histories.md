@@ -35,10 +35,31 @@ A founder waited for the first other site of the cluster file, so two foundings 
 `recreated_site_splits_other_sites`, and failed `emptied_site_is_not_founded_again`, in which the first and the third site exchange a file alone.
 `failed_first_start_holds_writes` needs the same of the first and the second. No witness is in both pairs, and the second founding sees exactly what a first one does.
 Only the order of the two `site create` commands differs in that case, and a rule on that would fail with the other order. So while any two new sites may
-exchange writes, only a new origin id can prevent this fork.
+exchange writes, the nodes cannot tell the two foundings apart.
+
+## A second founding: proof at the authority
+
+The authority can, if its record of a creation cannot go back unnoticed. The shortcut of a founder, which waits for no unknown site, now needs proof that
+the founding is the first. Without proof the site waits for all others, as after a restart. The holder of a first history then refuses it before any site has
+merged the second, so no healthy site has to be rebuilt. The replication path is unchanged.
+
+| Proof | Verdict |
+|---|---|
+| None: every founder waits for all sites | Sound in every case. But a cluster could not start site by site, which two cases and the manual require. |
+| The permit exists | The rule of 0.4.0. A backup brings the permit back. |
+| A permit that expires | A restore within that time passes, and a slow rollout does not. |
+| A token in `/dev/shm` | It also detects a rollback of the file system. But it is outside the cluster directory, any user can create it, and a container or a logout loses it. |
+| **The permit is the file that `init` wrote** | Built. `init` records its inode number and ctime, which no copy keeps. A disk image keeps both, so the boot id is recorded too. |
+
+A wrong "unproven" costs only a wait, which `site resume` ends. Refusing the creation instead would leave no way to create a new site after a restore of the authority.
+
+The same proof does not help [a restart beside a cut-off site](restart-during-partition.md), so `restart_beside_cut_off_site` still fails. A power loss
+changes the boot id. Without the boot id, a snapshot of a node's disk would pass as the original, and such a restore is detected today.
 
 ## Limits
 
+- A rollback that keeps the boot id, the inode number and the ctime still proves a second founding: that of a mounted file system, or of a virtual
+  machine with its memory. So does the original authority after a copy has founded the site. The fork is then reported, as before.
 - A resumed site whose reachable peers have heard nothing since the backup still sends a second history, and those peers must be rebuilt.
 - Sites compare when a stream starts. One that is running while the fork arises can pass dependent operations until the relay's probe, which follows a stall of 5 s.
 - The refusal is in memory. After a failover, the site accepts writes until the next probe of a site with the other history.

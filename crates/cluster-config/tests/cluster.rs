@@ -7,7 +7,7 @@ use std::path::Path;
 use pandofs_cluster_config::{
     Authority, ClusterConfig, ClusterDirectory, ClusterError, DEFAULT_DATA_SHARD_COUNT, RevocationList,
 };
-use pandofs_transport::{Layout, Role};
+use pandofs_transport::{Layout, Role, SiteId};
 
 const SAMPLE: &str = include_str!("sample.toml");
 
@@ -138,4 +138,30 @@ fn certificates_and_lists_that_peers_would_refuse_are_named() {
         let result = RevocationList::parse(&changed, &authority_der);
         assert!(result.ok().is_none_or(|parsed| parsed.get_serials() == list.get_serials()));
     }
+}
+
+#[test]
+fn only_the_permit_that_init_wrote_is_original() {
+    let root = tempfile::tempdir().unwrap();
+    let (first_path, moved_path) = (root.path().join("first"), root.path().join("moved"));
+    ClusterDirectory::initialize(&first_path, &ClusterConfig::parse(SAMPLE).unwrap()).unwrap();
+    fs::rename(&first_path, &moved_path).unwrap();
+    let (cluster, site) = (ClusterDirectory::load(&moved_path).unwrap(), SiteId(0));
+    assert!(cluster.has_original_creation_permit(site));
+
+    let permit_path = cluster.get_creation_permit_path(site);
+    let identity_path = permit_path.with_file_name(".identities");
+    let identities = fs::read_to_string(&identity_path).unwrap();
+    let boot_id = fs::read_to_string("/proc/sys/kernel/random/boot_id").unwrap();
+    fs::write(&identity_path, identities.replace(boot_id.trim(), "earlier-boot")).unwrap();
+    assert!(!cluster.has_original_creation_permit(site));
+    fs::write(&identity_path, identities).unwrap();
+
+    let backup_path = root.path().join("backup");
+    fs::copy(&permit_path, &backup_path).unwrap();
+    assert!(cluster.has_original_creation_permit(site));
+    cluster.consume_creation_permit(site).unwrap();
+    assert!(!cluster.has_original_creation_permit(site));
+    fs::rename(&backup_path, &permit_path).unwrap();
+    assert!(!cluster.has_original_creation_permit(site));
 }

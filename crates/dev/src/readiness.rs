@@ -9,7 +9,7 @@ use futures_util::stream::{self, StreamExt, TryStreamExt};
 use pandofs_cluster_config::ClusterDirectory;
 use pandofs_progress::get_site_progress;
 use pandofs_runtime_host::{Identity, run_with_router};
-use pandofs_server::{NodeStatus, SiteSurvey, create_site, get_node_status, survey_site};
+use pandofs_server::{Founding, NodeStatus, SiteSurvey, create_site, get_node_status, survey_site};
 use pandofs_store::wait_for_verification;
 use pandofs_transport::{NodeId, SiteId};
 
@@ -58,7 +58,7 @@ pub fn create_new_sites(cluster: &ClusterDirectory, startups: &[(NodeId, Startup
             }
             if cluster.get_creation_permit_path(site).exists() {
                 // In this order an interrupted start can be repeated. No mount uses the site in between.
-                let is_created = create_site(&router, site, STARTUP_TIMEOUT).await;
+                let is_created = create_site(&router, site, Founding::First, STARTUP_TIMEOUT).await;
                 ensure!(is_created, "{name} has not started after {STARTUP_TIMEOUT:?}");
                 cluster.consume_creation_permit(site)?;
                 return Ok(Some(site));

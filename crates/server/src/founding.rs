@@ -3,6 +3,9 @@
 //! An emptied node has the files of a new one, so no node decides that its site is new. The replicas of the topology shard wait for
 //! [`create_site`], and the other shards wait for that one. The permission is only in memory, so no image of a machine restores it.
 //!
+//! A site can send to the first peer that starts only if no absent peer can hold an earlier history of it. The permission says whether
+//! that is proven. If not, the site waits for all peers, as after a restart.
+//!
 //! An added site needs no permission, because it serves nothing before its import, which is refused for a site that has served.
 
 use std::cell::Cell;
@@ -12,6 +15,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures_util::future::join_all;
 use pandofs_consensus::Consensus;
+use pandofs_store::Store;
 use pandofs_transport::{NodeId, REPLICA_COUNT, Request, Service, ShardId, ShardRouter, SiteId};
 
 use crate::{NodeStatus, get_node_status};
@@ -20,6 +24,16 @@ use crate::{NodeStatus, get_node_status};
 const ATTEMPTS_PER_POLL: u32 = 20;
 const CALL_TIMEOUT: Duration = Duration::from_secs(5);
 const RETRY_DELAY: Duration = Duration::from_millis(25);
+/// The payload of a permission for [`Founding::Unproven`]. That of [`Founding::First`] is empty, as in protocol 4.
+const UNPROVEN_PAYLOAD: &[u8] = &[1];
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Founding {
+    /// The caller has proof that the site has never existed.
+    First,
+    /// The site sends no write before every other site has confirmed that it has none of an earlier founding.
+    Unproven,
+}
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum SiteSurvey {
@@ -57,12 +71,13 @@ pub async fn survey_site(router: &ShardRouter, site: SiteId, timeout: Duration) 
     }
 }
 
-/// Lets the empty nodes of `site` found it, and returns whether they have within `timeout`. The caller must ensure that the site has
-/// never existed. `router` must have the administrator's certificate.
-pub async fn create_site(router: &ShardRouter, site: SiteId, timeout: Duration) -> bool {
+/// Lets the empty nodes of `site` found it, and returns whether they have within `timeout`. `router` must have the administrator's
+/// certificate.
+pub async fn create_site(router: &ShardRouter, site: SiteId, founding: Founding, timeout: Duration) -> bool {
+    let payload = Bytes::from_static(if founding == Founding::First { &[] } else { UNPROVEN_PAYLOAD });
     let send_permission = |node| {
         let address = router.layout.get_shard_address(node, ShardId::TOPOLOGY);
-        router.network.call(address, Service::SiteCreation, Bytes::new(), CALL_TIMEOUT)
+        router.network.call(address, Service::SiteCreation, payload.clone(), CALL_TIMEOUT)
     };
     let creation = async {
         while survey_site(router, site, Duration::ZERO).await != SiteSurvey::HasData {
@@ -74,15 +89,14 @@ pub async fn create_site(router: &ShardRouter, site: SiteId, timeout: Duration) 
 }
 
 /// Call before the event loop runs. The future ends when founding is allowed, or no replica is empty.
-pub(crate) fn guard_founding(
-    router: Rc<ShardRouter>,
-    site: SiteId,
-    consensus: Rc<Consensus>,
-) -> impl Future<Output = ()> {
+pub(crate) fn guard_founding(store: Rc<Store>, consensus: Rc<Consensus>) -> impl Future<Output = ()> {
+    let (router, site) = (store.router.clone(), store.site);
     consensus.set_founding_blocked(true);
+    store.set_founding_proven(router.layout.is_added_site(site));
     let is_permitted = Rc::new(Cell::new(router.layout.is_added_site(site)));
     let permission = is_permitted.clone();
-    let accept_permission = move |Request { responder, .. }| {
+    let accept_permission = move |Request { payload, responder, .. }| {
+        store.set_founding_proven(payload.is_empty());
         permission.set(true);
         responder(Ok(Bytes::new()));
     };

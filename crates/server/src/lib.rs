@@ -34,7 +34,7 @@ pub use balancer::BalancerOptions;
 #[cfg(feature = "production")]
 pub use data_directory::adopt_data_directory;
 pub use disk_health::{DiskHealth, DiskMonitor, DiskRole};
-pub use founding::{SiteSurvey, create_site, survey_site};
+pub use founding::{Founding, SiteSurvey, create_site, survey_site};
 pub use pandofs_chunks::ChunkStatus;
 use pandofs_consensus::ConsensusError;
 pub use pandofs_consensus::{ConsensusStatus, GroupStatus};

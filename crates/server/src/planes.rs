@@ -72,9 +72,9 @@ pub fn start_metadata_loop(resources: LoopResources, options: NodeOptions) -> Re
     let site = address.node.site;
     let router = ShardRouter::new(runtime.clone(), network.clone(), layout.clone());
     let consensus = Consensus::open(router.clone(), address, disk.clone(), database.clone(), options.consensus)?;
-    runtime.spawn(guard_founding(router.clone(), site, consensus.clone()));
     let store_options = StoreOptions { is_added_site: layout.is_added_site(site), ..options.store };
     let store = Store::new(router.clone(), site, &database, consensus.clone(), store_options);
+    runtime.spawn(guard_founding(store.clone(), consensus.clone()));
     let chunks = ChunkClient::new(runtime, network, layout, site, ChunkOptions::default());
     let latencies = pandofs_namespace::start(&store, chunks.clone(), options.namespace);
     if address.loop_index == router.layout.get_loop_index(ShardId::TOPOLOGY) {

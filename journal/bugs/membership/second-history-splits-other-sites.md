@@ -10,7 +10,7 @@ healthy, and `sync` succeeded.
 **Fix.** [The design](../../second-histories.md) has three parts: every sender and receiver compares, a stream starts only after the third origins were compared,
 and each unverified start publishes a record.
 
-**Remains.** The second `site create` is now reported, and the runbook repairs it. It is not prevented, so `recreated_site_splits_other_sites`, which repairs nothing, still fails.
+**Remains.** `site resume` can still start a second history, which is reported, and the runbook repairs it. A second `site create` has [its own fix](second-founding-splits-other-sites.md).
 
 **Cost.** A site that is restored from before an idle run is now refused.
 A probe carries one position for each site. Not measured.

@@ -6,7 +6,7 @@ use anyhow::{Result, bail, ensure};
 use clap::Args;
 use pandofs_cluster_config::{Authority, ClusterDirectory};
 use pandofs_runtime_host::{Identity, run_with_router};
-use pandofs_server::{SiteSurvey, create_site, survey_site};
+use pandofs_server::{Founding, SiteSurvey, create_site, survey_site};
 use pandofs_transport::{ShardRouter, SiteId};
 
 use crate::arguments::{ClusterArgument, parse_seconds};
@@ -56,13 +56,21 @@ impl CreateCommand {
             let names = Vec::from_iter(configs.map(|config| &*config.name));
             bail!("cannot create {name}: no answer from {}", names.join(", "));
         }
+        let founding = if cluster.has_original_creation_permit(site) { Founding::First } else { Founding::Unproven };
         cluster.consume_creation_permit(site)?;
         ensure!(survey == SiteSurvey::Empty, "{name} was created before, and its nodes have data");
         ensure!(
-            create_site(router, site, self.timeout).await,
+            create_site(router, site, founding, self.timeout).await,
             "{name} has not started; it does once its nodes reach each other. If they restart before that, \
              create the empty file {permit_path:?} and repeat this command"
         );
-        print_line(format_args!("Created {name}."))
+        print_line(format_args!("Created {name}."))?;
+        if founding == Founding::Unproven && cluster.get_layout().sites.len() > 1 {
+            print_line(format_args!(
+                "The cluster directory was copied or changed since `init`, or its machine has restarted, so {name} may have been created \
+                 before. Its writes reach no other site until all sites have been created and have answered."
+            ))?;
+        }
+        Ok(())
     }
 }

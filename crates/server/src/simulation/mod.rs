@@ -121,7 +121,9 @@ impl SimulatedCluster {
         let nodes = cluster.layout.list_sites().flat_map(|site| cluster.layout.list_nodes(site));
         nodes.for_each(|node| cluster.wipe_and_restart_node(node));
         let sites = cluster.layout.list_sites().filter(|&site| !cluster.layout.is_added_site(site));
-        let creations = sites.clone().map(|site| crate::create_site(&cluster.administrator, site, RECOVERY_TIMEOUT));
+        let create_site =
+            |site| crate::create_site(&cluster.administrator, site, crate::Founding::First, RECOVERY_TIMEOUT);
+        let creations = sites.clone().map(create_site);
         assert!(!join_all(creations).await.contains(&false), "a site has not started");
         cluster.wait_for_voters().await;
         cluster.wait_for_leaders().await;

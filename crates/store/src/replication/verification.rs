@@ -11,8 +11,8 @@
 //! Each such start first publishes a *start record*. So a peer that has heard an earlier start reveals a restore from before that,
 //! even if it has missed every write, and even if an administrator has waived the other answers.
 //!
-//! While a process runs that has founded the site, a site with which no answering one has ever had contact is not waited for.
-//! Later it is, because a backup can be older than any contact.
+//! While a process runs that has founded the site, provably for the first time, a site with which no answering one has ever had contact
+//! is not waited for. Otherwise it is, because a backup or a second founding can precede any contact.
 
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeSet;
@@ -37,7 +37,7 @@ use super::log::Item;
 use super::stream::PeerRequest;
 use crate::shard::command::{Command, Effects};
 use crate::shard::leader::Leader;
-use crate::{StoreError, TransactionManager, VersionVector};
+use crate::{Store, StoreError, TransactionManager, VersionVector};
 
 const CALL_TIMEOUT: Duration = Duration::from_secs(1);
 const RETRY_DELAY: Duration = Duration::from_millis(100);
@@ -52,6 +52,7 @@ const CONTACT_TIMESTAMP: u64 = 1;
 pub(crate) struct Verification {
     /// The last epoch of the topology shard that is known to be verified. An accepted loss starts another history.
     epoch: Cell<Option<u64>>,
+    is_founding_unproven: Cell<bool>,
 }
 
 impl Verification {
@@ -70,7 +71,7 @@ enum Request {
     GetPosition { origin: SiteId, target: SiteId },
     /// Whether the shard's own log has all that `peer` has of it, and the site's map has reached `map_version`.
     Compare { peer: SiteId, position: StreamPosition, map_version: u64 },
-    /// For any replica of the topology shard: whether its process has seen that group start from empty logs.
+    /// For any replica of the topology shard: whether its process has seen that group start from empty logs, for the first time.
     IsFounder,
     /// For any replica of the topology shard.
     IsEpochVerified(u64),
@@ -148,6 +149,13 @@ async fn publish_start_record(leader: &Leader, transactions: &TransactionManager
     let result = transactions.commit_branches(id, timestamp, vec![branch]).await;
     leader.transactions.borrow_mut().abandon(id);
     result
+}
+
+impl Store {
+    /// Unless `is_proven`, a founding by this process can be the site's second one, so its writes wait for the answers of all peers.
+    pub fn set_founding_proven(&self, is_proven: bool) {
+        self.replication.verification.is_founding_unproven.set(!is_proven);
+    }
 }
 
 impl Replication {
@@ -318,7 +326,9 @@ impl Replication {
                     (self.verification.epoch.get() == Some(epoch), self.gossip.borrow().unchecked_peers.clone());
                 return Ok(Reply { is_confirmed, known_sites, ..Reply::default() });
             }
-            Request::IsFounder => self.shards.consensus.has_founded(ShardId::TOPOLOGY),
+            Request::IsFounder => {
+                self.shards.consensus.has_founded(ShardId::TOPOLOGY) && !self.verification.is_founding_unproven.get()
+            }
             Request::Accept if shard == ShardId::TOPOLOGY => {
                 get_leader()?;
                 let is_accepted = !self.gossip.borrow().is_refused(site);

@@ -139,6 +139,11 @@ pub enum Request {
     RecordSharedLoss {
         incarnation: u64,
     },
+    /// Fails with [`ChunkError::Unavailable`] if the node runs without a configured disk, and `chunk` can be on it. From protocol
+    /// version 5 on.
+    CheckAbsentDisk {
+        chunk: ChunkId,
+    },
 }
 
 impl Request {

@@ -12,7 +12,7 @@ use pandofs_transport::{NodeId, SiteId};
 use crate::chunk::ChunkId;
 use crate::manifest::decode_page;
 use crate::placement::{list_chunk_nodes, list_fallback_nodes, list_members, place_chunk};
-use crate::protocol::{MAX_BATCH_LENGTH, Subtree, list_subtrees};
+use crate::protocol::{MAX_BATCH_LENGTH, Reply, Request, Subtree, list_subtrees};
 use crate::replicas::{QUORUM, Replicas};
 use crate::{ChunkClient, ChunkError, Manifest};
 
@@ -31,7 +31,7 @@ pub struct ContentUsage {
 impl ChunkClient {
     /// Whether `manifest` refers to a chunk or page that none of `survivors` holds durably. Such a site has it on a
     /// quorum of replicas, so it lacks the chunk if all its nodes say so, except for fewer than a quorum. Fails with
-    /// [`ChunkError::Unavailable`] if too few nodes answer to tell.
+    /// [`ChunkError::Unavailable`] if too few nodes answer to tell, or if the chunk can be on absent disks.
     pub async fn is_content_lost(
         self: &Rc<Self>,
         manifest: &Manifest,
@@ -40,10 +40,10 @@ impl ChunkClient {
         let mut pending = vec![Arc::from(manifest.get_root())];
         while let Some(entries) = pending.pop() {
             let entries: Arc<[_]> = entries;
-            let probes = entries.iter().map(|entry| self.replicas.is_chunk_absent(entry.chunk, survivors, QUORUM - 1));
+            let probes = entries.iter().map(|entry| self.replicas.is_chunk_lost(entry.chunk, survivors));
             let mut results = stream::iter(probes).buffered(PROBE_CONCURRENCY);
-            while let Some(is_absent) = results.next().await {
-                if is_absent? {
+            while let Some(is_lost) = results.next().await {
+                if is_lost? {
                     return Ok(true);
                 }
             }
@@ -97,6 +97,29 @@ impl ChunkClient {
 }
 
 impl Replicas {
+    async fn is_chunk_lost(&self, chunk: ChunkId, sites: &[SiteId]) -> Result<bool, ChunkError> {
+        if !self.is_chunk_absent(chunk, sites, QUORUM - 1).await? {
+            return Ok(false);
+        }
+        let can_return = join_all(sites.iter().map(|&site| self.can_be_on_absent_disks(chunk, site))).await;
+        if can_return.contains(&true) { Err(ChunkError::Unavailable) } else { Ok(true) }
+    }
+
+    /// Whether a quorum of replicas of `chunk` can be on disks that nodes of `site` run without, or on such a disk and a silent node.
+    async fn can_be_on_absent_disks(&self, chunk: ChunkId, site: SiteId) -> bool {
+        if !self.membership.get_protocol_gate().is_open() {
+            return false;
+        }
+        let request = &Request::CheckAbsentDisk { chunk };
+        let query_node = async |node| match self.rpc.check_suspect(node) {
+            true => None,
+            false => Some(self.send_query(node, request).await?.0),
+        };
+        let replies = join_all(list_members(&self.membership, site).into_iter().map(query_node)).await;
+        let uncertain_count = replies.iter().filter(|reply| !matches!(reply, Some(Reply::Done))).count();
+        uncertain_count >= QUORUM && replies.iter().any(|reply| matches!(reply, Some(Reply::Failed(_))))
+    }
+
     /// Fails if no node has `chunk`, and more than `max_silent_count` chunk nodes of one site do not answer. All nodes
     /// are asked, because the chunk can be on its way to other nodes.
     pub async fn is_chunk_absent(

@@ -136,7 +136,10 @@ impl NodeHost<'_> {
     async fn serve_data(&self, runtime: SharedRuntime, queues: LoopQueues) -> Result<(), ServerError> {
         let resources = self.open_resources(runtime, Plane::Data, queues).await?;
         let further_disks = self.chunk_directories.iter().map(|directory| directory.disk.clone()).collect();
-        let _running = (resources.network.clone(), start_data_plane(resources, further_disks).await?);
+        let (_network, server) = (resources.network.clone(), start_data_plane(resources, further_disks).await?);
+        if self.chunk_directories.len() < self.cluster.list_chunk_directories(self.node).len() {
+            server.record_absent_disk();
+        }
         self.data_plane_started.wait().await;
         pending().await
     }

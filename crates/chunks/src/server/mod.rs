@@ -26,6 +26,7 @@ mod wan;
 mod write_queue;
 mod write_scheduler;
 
+use std::cell::Cell;
 use std::io;
 use std::ops::Range;
 use std::rc::Rc;
@@ -68,6 +69,7 @@ pub struct ChunkServer {
     replicas: Rc<Replicas>,
     epoch_check: EpochCheck,
     absent_sites: AbsentSites,
+    has_absent_disk: Cell<bool>,
     repair: Rc<Repair>,
     shipping: Rc<Shipping>,
     wan: Rc<Wan>,
@@ -122,6 +124,7 @@ impl ChunkServer {
             replicas,
             epoch_check: EpochCheck::new(epoch_source),
             absent_sites: AbsentSites::default(),
+            has_absent_disk: Cell::new(false),
             repair,
             shipping,
             wan,
@@ -193,6 +196,11 @@ impl ChunkServer {
         });
     }
 
+    /// Records that the node runs without one of its configured disks, which can return. Call it before the first request is served.
+    pub fn record_absent_disk(&self) {
+        self.has_absent_disk.set(true);
+    }
+
     /// Without one, each read waits for its whole timeout.
     pub fn set_absent_site_source(&self, source: AbsentSiteSource) {
         let _ = self.absent_sites.source.set(source);
@@ -217,7 +225,7 @@ impl ChunkServer {
             Request::Copy { chunk, .. } | Request::CheckPeers { chunk } | Request::CheckSources { chunk } => {
                 chunk.is_valid()
             }
-            Request::CheckMissing { chunk } => chunk.is_valid(),
+            Request::CheckMissing { chunk } | Request::CheckAbsentDisk { chunk } => chunk.is_valid(),
             Request::Probe { chunks, .. } => chunks.len() <= MAX_BATCH_LENGTH && chunks.iter().all(ChunkId::is_valid),
             Request::Ensure { subtrees, purpose, .. } => {
                 let max_height = if purpose.is_read() { 0 } else { MAX_HEIGHT };
@@ -306,6 +314,12 @@ impl ChunkServer {
             Request::ListLinks => Reply::Links(self.wan.list_link_statuses()),
             Request::CheckMissing { chunk } if self.store.can_be_on_absent_disk(&chunk) => {
                 Reply::Failed(ChunkError::Unavailable)
+            }
+            Request::CheckAbsentDisk { chunk } => {
+                match self.has_absent_disk.get() && self.store.can_be_on_absent_disk(&chunk) {
+                    true => Reply::Failed(ChunkError::Unavailable),
+                    false => Reply::Done,
+                }
             }
             Request::GetState | Request::CheckMissing { .. } => Reply::State(NodeState {
                 incarnation: self.incarnation,

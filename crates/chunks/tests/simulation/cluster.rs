@@ -110,6 +110,8 @@ pub struct Cluster {
     storage: BTreeMap<NodeId, (SimulatedDisk, Arc<MemoryEngine>)>,
     /// Used from the next start of each node on.
     pub further_disks: RefCell<BTreeMap<NodeId, Vec<SimulatedDisk>>>,
+    /// Likewise.
+    pub nodes_with_absent_disk: RefCell<Vec<NodeId>>,
     processes: RefCell<BTreeMap<NodeId, Process>>,
 }
 
@@ -126,6 +128,7 @@ impl Cluster {
             collection_epoch: Rc::default(),
             absent_sites: Rc::default(),
             further_disks: RefCell::default(),
+            nodes_with_absent_disk: RefCell::default(),
             processes: RefCell::default(),
         };
         for &node in cluster.storage.keys() {
@@ -158,6 +161,9 @@ impl Cluster {
             ChunkServer::start(runtime, network, self.layout.clone(), node, disks, database, epoch_source).await?;
         let absent_sites = self.absent_sites.clone();
         server.set_absent_site_source(Box::new(move || Box::pin(std::future::ready(absent_sites.borrow().clone()))));
+        if self.nodes_with_absent_disk.borrow().contains(&node) {
+            server.record_absent_disk();
+        }
         Ok(())
     }
 

@@ -6,7 +6,7 @@ use std::time::Duration;
 use pandofs_chunks::{ChunkClient, ChunkError, ChunkOptions, Collector, Manifest};
 use pandofs_runtime::disk::Disk;
 use pandofs_runtime_sim::{SimulatedDisk, Simulation};
-use pandofs_transport::NodeId;
+use pandofs_transport::{NodeId, SiteId};
 
 use crate::cluster::{Cluster, HOME, MIB, get_home_node};
 
@@ -151,6 +151,29 @@ fn writes_are_refused_only_when_all_disks_are_full() {
         assert_eq!(file_count, 14 + 29);
         for disk in [cluster.get_disk(NODE), &cluster.further_disks.borrow()[&NODE][0]] {
             assert!(disk.list_files().unwrap().into_iter().all(|name| names.insert(name)));
+        }
+    });
+}
+
+#[test]
+fn content_on_absent_disks_is_lost_only_once_they_are_replaced() {
+    Simulation::run(0, async |simulation| {
+        let (cluster, nodes) = (Cluster::start(simulation, 2, 3).await, [0, 1, 2].map(get_home_node));
+        let (manifest, _) = cluster.write_file(MIB, ChunkOptions::default()).await;
+        simulation.sleep(REPAIR_TIME).await;
+        for node in nodes {
+            cluster.get_process(node).kill();
+            cluster.get_disk(node).wipe();
+        }
+        for (absent_count, expected) in
+            [(3, Err(ChunkError::Unavailable)), (2, Err(ChunkError::Unavailable)), (1, Ok(true))]
+        {
+            cluster.nodes_with_absent_disk.replace(nodes[..absent_count].to_vec());
+            for node in nodes {
+                cluster.start_node(node).await.unwrap();
+            }
+            let client = cluster.start_client(SiteId(1), ChunkOptions::default());
+            assert_eq!(client.is_content_lost(&manifest, &[HOME]).await, expected, "absent_count={absent_count}");
         }
     });
 }

@@ -10,6 +10,7 @@ mod peer_leases;
 mod pinned;
 mod scan;
 mod shard_tasks;
+mod snapshot_audit;
 
 use std::rc::Rc;
 use std::time::Duration;
@@ -30,6 +31,7 @@ use self::peer_leases::update_peer_leases;
 use self::pinned::Pins;
 use self::scan::run_with_snapshots;
 use self::shard_tasks::{Task, TaskResult, Worker, run_on_shards};
+use self::snapshot_audit::run_snapshot_audits;
 use crate::application::NodeState;
 
 /// A round is followed by a pause of this many times its scan, unless the site needs space.
@@ -62,7 +64,9 @@ impl ContentCollector {
     pub fn start(store: Rc<Store>, state: Rc<NodeState>, chunks: &Rc<ChunkClient>, interval: Duration) {
         let runtime = store.router.runtime.clone();
         Worker::serve_tasks(store.clone(), chunks.clone());
-        runtime.spawn(ContentAudit::new(store.clone(), chunks, interval).run_audits());
+        let file_audit = Rc::new(ContentAudit::new(store.clone(), chunks, interval));
+        runtime.spawn(file_audit.clone().run_audits());
+        runtime.spawn(run_snapshot_audits(store.clone(), state.clone(), file_audit, interval));
         let mut this = Self {
             collector: Collector::new(chunks),
             chunks: chunks.clone(),

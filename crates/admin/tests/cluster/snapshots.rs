@@ -509,3 +509,33 @@ fn restoring_into_a_split_directory_needs_no_round_trip_for_each_file() {
         assert!(duration < Duration::from_secs(1), "{duration:?}");
     });
 }
+
+#[test]
+fn a_snapshot_whose_replicas_are_lost_is_incomplete_until_they_are_fetched_again() {
+    run_test(1, async |fixture| {
+        let (cluster, austin) = (&fixture.cluster, fixture.create_client(AUSTIN));
+        let list_incomplete_names = async || {
+            let statuses = fixture.create_admin(MUNICH).list_snapshot_statuses().await.unwrap().into_iter();
+            let definitions = statuses.filter(|status| !status.is_complete).map(|status| status.snapshot.definition);
+            Vec::from_iter(definitions.filter(|each| each.kind == SnapshotKind::Manual).map(|each| each.name))
+        };
+        let content = fixture.generate_bytes(2 * MIB);
+        for (name, content) in [("before", &b"old"[..]), ("backup", &content), ("after", b"new")] {
+            austin.write_file(b"file", content).await.unwrap();
+            fixture.create_admin(AUSTIN).create_snapshot(name, None).await.unwrap();
+            cluster.wait_for_replication().await;
+        }
+        assert_eq!(list_incomplete_names().await, [""; 0]);
+
+        cluster.simulation.cut_link(AUSTIN, MUNICH);
+        cluster.layout.list_nodes(MUNICH).for_each(|node| cluster.wipe_chunks_and_restart_node(node));
+        fixture.sleep(TIMEOUT).await;
+        assert_eq!(list_incomplete_names().await, ["backup"]);
+
+        cluster.simulation.heal_network();
+        fixture.sleep(TIMEOUT).await;
+        assert_eq!(list_incomplete_names().await, [""; 0]);
+        cluster.simulation.cut_link(AUSTIN, MUNICH);
+        assert!(read_tree(&fixture.create_admin(MUNICH), "backup").await["file"] == content);
+    });
+}

@@ -24,7 +24,7 @@ use crate::rows::list_manifest_ranges;
 
 /// How long an audit fetches before it first reports missing files, and how long each further one does.
 const FIRST_FETCH_TIME: Duration = Duration::from_secs(5);
-const FETCH_TIME: Duration = Duration::from_secs(60);
+pub(super) const FETCH_TIME: Duration = Duration::from_secs(60);
 /// Every poll of the shards carries the list.
 const MAX_LISTED_FILE_COUNT: usize = 1000;
 const NODE_POLL_INTERVAL: Duration = Duration::from_secs(1);
@@ -52,7 +52,13 @@ impl ContentAudit {
         Self { store, collector: Collector::new(chunks), interval, coverage: RefCell::default() }
     }
 
-    pub async fn run_audits(self) {
+    /// The processes that the last audit has covered, and whether it has left files without data.
+    pub fn find_result(&self) -> Option<(Vec<u64>, bool)> {
+        let coverage = self.coverage.borrow();
+        Some((coverage.incarnations.clone()?, coverage.has_damage))
+    }
+
+    pub async fn run_audits(self: Rc<Self>) {
         let runtime = &self.store.router.runtime;
         self.store.attachments.update_audit_state(Duration::MAX, false, Vec::new());
         loop {

@@ -2,6 +2,7 @@
 //! still be placed.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 
 use bytes::Bytes;
 use pandofs_chunks::{ReferenceBatch, SnapshotSpan};
@@ -56,34 +57,55 @@ pub(super) fn list_history_ranges() -> impl Iterator<Item = KeyRange> {
     ranges.map(|range| get_history_range(&range))
 }
 
-/// The state of a scan of those ranges on one shard.
-pub(super) struct HistoryReferences<'a> {
-    pins: &'a Pins,
+pub(super) struct HistoryWrite {
+    pub key: Bytes,
+    /// The timestamps as of which the row has this value. It is empty for a deletion.
+    pub lifetime: Range<u64>,
+}
+
+/// Derives the lifetimes in a scan of those ranges on one shard.
+#[derive(Default)]
+pub(super) struct HistoryLifetimes {
     /// The row key and the timestamp of the previous history row.
     previous: Option<(Bytes, u64)>,
+}
+
+impl HistoryLifetimes {
+    /// Must be called for each row of the scan, in order. `None` unless `history_key` belongs to a history row.
+    pub fn decode_write(&mut self, history_key: &[u8]) -> Option<HistoryWrite> {
+        let write = HistoryKey::decode(history_key)?;
+        let key = write.to_row_key();
+        let next_write = self.previous.replace((key.clone(), write.timestamp)).filter(|(previous, _)| *previous == key);
+        // The newest write counts too: the history of a snapshot is as of its opening, and its live rows can be newer.
+        let end =
+            if write.kind == WriteKind::Delete { 0 } else { next_write.map_or(u64::MAX, |(_, timestamp)| timestamp) };
+        Some(HistoryWrite { key, lifetime: write.timestamp..end.max(write.timestamp) })
+    }
+}
+
+/// The state of such a scan that marks the references.
+pub(super) struct HistoryReferences<'a> {
+    pins: &'a Pins,
+    lifetimes: HistoryLifetimes,
     /// Whether a version has ended after the horizon.
     pub has_recent_versions: bool,
 }
 
 impl<'a> HistoryReferences<'a> {
     pub fn new(pins: &'a Pins) -> Self {
-        Self { pins, previous: None, has_recent_versions: false }
+        Self { pins, lifetimes: HistoryLifetimes::default(), has_recent_versions: false }
     }
 
     /// Must be called for each row of the scan, in order. Returns whether it is a history row.
     pub fn add_manifests(&mut self, (key, value): &Row, batch: &mut ReferenceBatch) -> bool {
-        let Some(write) = HistoryKey::decode(key) else { return false };
-        let (key, Pins { retention, snapshot_pins }) = (write.to_row_key(), self.pins);
-        let next_write = self.previous.replace((key.clone(), write.timestamp)).filter(|(previous, _)| *previous == key);
-        // The newest write counts too: the history of a snapshot is as of its opening, and its live rows can be newer.
-        let end = next_write.map(|(_, timestamp)| timestamp);
-        let lifetime = write.timestamp..end.unwrap_or(u64::MAX).max(write.timestamp);
-        if write.kind == WriteKind::Delete {
+        let Some(HistoryWrite { key, lifetime }) = self.lifetimes.decode_write(key) else { return false };
+        let Pins { retention, snapshot_pins } = self.pins;
+        if lifetime.is_empty() {
             return true;
         }
-        if lifetime.end > retention.get_horizon() && !lifetime.is_empty() {
+        if lifetime.end > retention.get_horizon() {
             let manifests = list_row_manifests(&key, value);
-            self.has_recent_versions |= !manifests.is_empty() && end.is_some();
+            self.has_recent_versions |= !manifests.is_empty() && lifetime.end < u64::MAX;
             batch.manifests.extend(manifests);
             return true;
         }

@@ -19,6 +19,7 @@ use serde::{Deserialize, Serialize};
 use super::RoundError;
 use super::audit::{AuditResult, AuditTask};
 use super::marking::{MarkResult, MarkTask};
+use super::snapshot_audit::{SnapshotAuditResult, SnapshotAuditTask};
 
 const POLL_TIME: Duration = Duration::from_secs(2);
 const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(4);
@@ -30,6 +31,8 @@ const ABANDONMENT_TIMEOUT: Duration = CALL_TIMEOUT;
 pub(super) enum Task {
     Mark(MarkTask),
     Audit(AuditTask),
+    /// From protocol version 5 on.
+    AuditSnapshots(SnapshotAuditTask),
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -37,6 +40,7 @@ pub(super) enum TaskResult {
     Marked(MarkResult),
     Audited(AuditResult),
     Failed(String),
+    SnapshotsAudited(SnapshotAuditResult),
 }
 
 /// Returns the result of each shard, or the first failure.
@@ -105,6 +109,7 @@ impl Worker {
         let result = match task {
             Task::Mark(task) => task.mark_shard(&self, shard).await.map(TaskResult::Marked),
             Task::Audit(task) => task.audit_shard(&self, shard).await.map(TaskResult::Audited),
+            Task::AuditSnapshots(task) => task.audit_shard(&self, shard).await.map(TaskResult::SnapshotsAudited),
         };
         result.unwrap_or_else(|error| TaskResult::Failed(error.to_string()))
     }

@@ -155,6 +155,7 @@ impl NamespaceService {
         let (snapshots, incomplete) = (self.list_snapshots(user).await?, self.store.shards.list_incomplete_snapshots());
         let describe_snapshot = |snapshot: Snapshot| SnapshotStatus {
             is_complete: match snapshot.definition.kind {
+                _ if self.state.damaged_snapshots.borrow().contains(&snapshot.timestamp) => false,
                 SnapshotKind::Retirement => {
                     self.state.complete_retirement_snapshots.borrow().contains(&snapshot.timestamp)
                 }

@@ -9,17 +9,19 @@
 use std::io;
 use std::ops::{Range, RangeInclusive};
 
-use bytes::Bytes;
-
-use super::key::set_kind;
+use super::key::{decode_stamp, set_kind};
 use super::read::evaluate_writes;
 use super::statistics::{HistoryStatistics, find_least_timestamp};
 use super::{HistoryKey, Retention, WriteKind};
 use crate::lsm::StoredRow;
 use crate::{Change, DeltaCombiner};
 
-/// Receives the remaining rows in ascending key order.
-type RowSink<'a> = dyn FnMut(StoredRow) -> io::Result<()> + 'a;
+/// Where a remaining history row is stored.
+#[derive(Clone, Copy)]
+pub(crate) enum Destination {
+    Stamp,
+    File,
+}
 
 #[derive(Clone)]
 struct BufferedWrite {
@@ -39,7 +41,8 @@ pub(crate) struct HistoryFilter {
     closed_timestamps: RangeInclusive<u64>,
     /// The input has every write with a lower timestamp.
     complete_end: u64,
-    statistics: HistoryStatistics,
+    /// For each [`Destination`].
+    statistics: [HistoryStatistics; 2],
     /// The keys and values of the writes to one row. It starts with their common [`HistoryKey::prefix`].
     buffer: Vec<u8>,
     prefix_length: usize,
@@ -67,7 +70,7 @@ impl HistoryFilter {
             combiner,
             closed_timestamps: end.map_or(RangeInclusive::new(1, 0), |end| start..=end),
             complete_end: if older_runs.is_empty() { newer_start } else { 0 },
-            statistics: HistoryStatistics::default(),
+            statistics: Default::default(),
             buffer: Vec::new(),
             prefix_length: 0,
             input: Vec::new(),
@@ -75,7 +78,8 @@ impl HistoryFilter {
         }
     }
 
-    /// Buffers `row`, and returns true, unless it is deleted or [`Self::flush_row`] must precede it. Keys must ascend.
+    /// Buffers `row`, and returns true, unless it is deleted or [`Self::flush_row`] must precede it. Keys must ascend,
+    /// unless [`Self::sort_rows`] follows.
     #[inline]
     pub fn add_row(&mut self, row: StoredRow) -> bool {
         let StoredRow { change: Change { key, value: Some(value), is_new }, is_compressed } = row else { return false };
@@ -89,7 +93,27 @@ impl HistoryFilter {
         true
     }
 
-    pub fn into_statistics(self) -> HistoryStatistics {
+    /// Orders the buffered rows, if they have come from several sources.
+    pub fn sort_rows(&mut self) {
+        let get_stamp = |write: &BufferedWrite| &self.buffer[write.key.start + self.prefix_length..write.key.end];
+        self.input.sort_by(|left, right| get_stamp(left).cmp(get_stamp(right)));
+        self.input.dedup_by(|later, earlier| get_stamp(later) == get_stamp(earlier));
+    }
+
+    /// A shortcut for a row whose only write has `stamp`. If that stamp stays as it is, counts it and returns true.
+    #[inline]
+    pub fn keep_stamp(&mut self, stamp: &[u8]) -> bool {
+        let Some((timestamp, kind)) = decode_stamp(stamp) else { return false };
+        let may_be_first = self.closed_timestamps.contains(&0) && self.closed_timestamps.contains(&timestamp);
+        let is_kept = kind == WriteKind::Insert || kind == WriteKind::Put && !may_be_first;
+        if is_kept {
+            self.count_write(Destination::Stamp, timestamp, kind);
+        }
+        is_kept
+    }
+
+    /// Those of the stamps, and those of the file.
+    pub fn into_statistics(self) -> [HistoryStatistics; 2] {
         self.statistics
     }
 
@@ -104,8 +128,8 @@ impl HistoryFilter {
         StoredRow { change: Change { key, value, is_new: write.is_new }, is_compressed: write.is_compressed }
     }
 
-    /// Filters and writes the buffered history of one row.
-    pub fn flush_row(&mut self, sink: &mut RowSink) -> io::Result<()> {
+    /// Filters the buffered history of one row, and passes the remaining rows to `sink` in ascending key order.
+    pub fn flush_row(&mut self, mut sink: impl FnMut(StoredRow) -> io::Result<Destination>) -> io::Result<()> {
         let mut segment_start = 0;
         while let Some(write) = self.input.pop() {
             let next = self.input.last();
@@ -117,9 +141,9 @@ impl HistoryFilter {
             }
         }
         while let Some(write) = self.output.pop() {
-            self.count_write(&write);
             set_kind(&mut self.buffer[write.key.clone()], write.kind);
-            sink(self.to_stored_row(&write))?;
+            let destination = sink(self.to_stored_row(&write))?;
+            self.count_write(destination, write.timestamp, write.kind);
         }
         self.buffer.clear();
         Ok(())
@@ -165,33 +189,29 @@ impl HistoryFilter {
         if !self.closed_timestamps.contains(&base_index.map_or(0, |index| self.output[index].timestamp)) {
             return Ok(());
         }
-        let unpack_write = |write: &BufferedWrite| {
-            let value = self.to_stored_row(write).unpack_value()?.unwrap_or_default();
-            Ok((write.kind, Bytes::from(value.into_owned())))
-        };
-        let writes = self.output[base_index.unwrap_or(0)..=index]
-            .iter()
-            .rev()
-            .map(unpack_write)
-            .collect::<io::Result<Vec<_>>>()?;
+        let writes = self.output[base_index.unwrap_or(0)..=index].iter().rev();
+        let writes = writes.map(|write| Ok((write.kind, self.to_stored_row(write).unpack_value()?.unwrap_or_default())));
+        let writes = writes.collect::<io::Result<Vec<_>>>()?;
         let key = HistoryKey::decode_stored(&self.buffer[delta.key.clone()]).to_row_key();
-        let result = evaluate_writes(&key, writes.into_iter(), || self.combiner);
+        let result = evaluate_writes(&key, writes.into_iter(), || self.combiner, |base| base.into_owned().into());
         let kind = if result.is_some() { WriteKind::Put } else { WriteKind::Delete };
         let value = self.append_bytes(&result.unwrap_or_default());
         self.output[index] = BufferedWrite { value, kind, is_compressed: false, ..delta };
         Ok(())
     }
 
-    /// The output ends with the writes that precede `write`.
-    fn count_write(&mut self, &BufferedWrite { timestamp, kind, .. }: &BufferedWrite) {
-        self.statistics.add_row(timestamp);
+    /// The output ends with the writes that precede this one.
+    #[inline]
+    fn count_write(&mut self, destination: Destination, timestamp: u64, kind: WriteKind) {
+        let statistics = &mut self.statistics[destination as usize];
+        statistics.add_row(timestamp);
         let Some(before) = timestamp.checked_sub(1).filter(|_| kind != WriteKind::Insert) else { return };
         let latest = self.retention.find_latest(before);
         let is_previous_visible = self.output.last().is_some_and(|previous| latest >= Some(previous.timestamp));
         // A merge of the oldest runs must count no garbage that precedes all newer runs, or it would be repeated for ever.
         let is_exact = is_previous_visible || timestamp < self.complete_end;
         if let Some(retaining) = if is_exact { latest } else { Some(before) } {
-            self.statistics.add_retained_rows(retaining, 1 + u64::from(kind == WriteKind::Delete));
+            statistics.add_retained_rows(retaining, 1 + u64::from(kind == WriteKind::Delete));
         }
     }
 }

@@ -73,16 +73,10 @@ impl<'a> HistoryKey<'a> {
     /// `None` for the key of any other row.
     #[inline]
     pub fn decode(key: &'a [u8]) -> Option<Self> {
-        let (&trailer, rest) = key.split_last().filter(|_| Self::has_history_tag(key))?;
-        let suffix_length = get_stamp_length(trailer) - 1;
-        let (prefix, suffix) = rest.split_at(rest.len().checked_sub(suffix_length)?);
-        let kinds = [WriteKind::Insert, WriteKind::Put, WriteKind::Delete, WriteKind::Delta];
-        Some(Self {
-            prefix,
-            padding_length: Some(usize::from(trailer >> PADDING_SHIFT)).filter(|&length| length < prefix.len())?,
-            timestamp: !u64::from_be_bytes(*suffix.first_chunk()?),
-            kind: kinds[usize::from(trailer & KIND_MASK)],
-        })
+        let &trailer = key.last().filter(|_| Self::has_history_tag(key))?;
+        let (prefix, stamp) = key.split_at(key.len().checked_sub(get_stamp_length(trailer))?);
+        let padding_length = Some(usize::from(trailer >> PADDING_SHIFT)).filter(|&length| length < prefix.len())?;
+        decode_stamp(stamp).map(|(timestamp, kind)| Self { prefix, padding_length, timestamp, kind })
     }
 
     /// The key of the row that was written.
@@ -117,6 +111,12 @@ pub(crate) fn get_stamp_length(trailer: u8) -> usize {
     if trailer & WRITER_FLAG == 0 { 13 } else { 21 }
 }
 
+/// What follows the [`HistoryKey::prefix`] in `key`.
+#[inline]
+pub(crate) fn get_stamp(key: &[u8]) -> &[u8] {
+    &key[key.len() - get_stamp_length(key[key.len() - 1])..]
+}
+
 #[inline]
 pub(crate) fn encode_prefix(row_key: &[u8], output: &mut Vec<u8>) {
     output.clear();
@@ -129,7 +129,19 @@ pub(crate) fn encode_prefix(row_key: &[u8], output: &mut Vec<u8>) {
 #[inline]
 pub(crate) fn encode_key(row_key: &[u8], kind: WriteKind, id: WriteId, output: &mut Vec<u8>) {
     encode_prefix(row_key, output);
-    let mut trailer = ((output.len() - row_key.len()) as u8) << PADDING_SHIFT | kind as u8;
+    append_stamp(row_key, kind, id, output);
+}
+
+/// The timestamp and the kind in `stamp`, which is what follows the [`HistoryKey::prefix`] in a key.
+#[inline]
+pub(crate) fn decode_stamp(stamp: &[u8]) -> Option<(u64, WriteKind)> {
+    let kinds = [WriteKind::Insert, WriteKind::Put, WriteKind::Delete, WriteKind::Delta];
+    Some((!u64::from_be_bytes(*stamp.first_chunk()?), kinds[usize::from(stamp.last()? & KIND_MASK)]))
+}
+
+#[inline]
+pub(crate) fn append_stamp(row_key: &[u8], kind: WriteKind, id: WriteId, output: &mut Vec<u8>) {
+    let mut trailer = (PREFIX_LENGTH.saturating_sub(row_key.len()).max(1) as u8) << PADDING_SHIFT | kind as u8;
     output.extend_from_slice(&(!id.timestamp).to_be_bytes());
     output.extend_from_slice(&(!id.index).to_be_bytes());
     if kind == WriteKind::Delta {

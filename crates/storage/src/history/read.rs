@@ -1,6 +1,7 @@
 //! Writes history rows, and reads a table as of a timestamp. Only a read as of a retained timestamp is meaningful.
 
-use std::ops::{ControlFlow, RangeInclusive};
+use std::convert::identity;
+use std::ops::{ControlFlow, Deref, RangeInclusive};
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -28,10 +29,11 @@ pub struct HistoryPage {
 }
 
 /// The value of the row `key` after `writes`, which are newest first. It consumes none after the first put or deletion.
-pub(super) fn evaluate_writes(
+pub(super) fn evaluate_writes<V: Deref<Target = [u8]>>(
     key: &[u8],
-    writes: impl Iterator<Item = (WriteKind, Bytes)>,
+    writes: impl Iterator<Item = (WriteKind, V)>,
     get_combiner: impl FnOnce() -> DeltaCombiner,
+    into_bytes: fn(V) -> Bytes,
 ) -> Option<Bytes> {
     let (mut deltas, mut base) = (Vec::new(), None);
     for (kind, value) in writes {
@@ -41,8 +43,8 @@ pub(super) fn evaluate_writes(
         }
         deltas.push(value);
     }
-    let deltas = Vec::from_iter(deltas.iter().rev().map(Bytes::as_ref));
-    if deltas.is_empty() { base } else { get_combiner()(key, base.as_deref(), &deltas) }
+    let deltas = Vec::from_iter(deltas.iter().rev().map(V::deref));
+    if deltas.is_empty() { base.map(into_bytes) } else { get_combiner()(key, base.as_deref(), &deltas) }
 }
 
 impl Table {
@@ -127,7 +129,7 @@ impl Table {
             }
             let first_index = states.len();
             for (index, timestamp) in selected.into_iter().rev() {
-                let value = evaluate_writes(key, writes.drain(index..), || self.get_delta_combiner());
+                let value = evaluate_writes(key, writes.drain(index..), || self.get_delta_combiner(), identity);
                 writes.extend(value.clone().map(|value| (WriteKind::Put, value)));
                 byte_count += value.as_ref().map_or(0, Bytes::len);
                 states.push(RowState { timestamp, value });
@@ -140,7 +142,7 @@ impl Table {
     /// `rows` are history rows of `key`, newest first.
     fn evaluate_rows(&self, key: &[u8], rows: impl Iterator<Item = Row>) -> Option<Bytes> {
         let writes = rows.map(|(key, value)| (HistoryKey::decode_stored(&key).kind, value));
-        evaluate_writes(key, writes, || self.get_delta_combiner())
+        evaluate_writes(key, writes, || self.get_delta_combiner(), identity)
     }
 
     /// The history rows of `key` from the timestamp `through` back to a put or deletion. They take a single scan, because a

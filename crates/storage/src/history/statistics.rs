@@ -37,11 +37,6 @@ impl HistoryStatistics {
         *bucket = Bucket { timestamp: bucket.timestamp.max(timestamp), row_count: bucket.row_count + row_count };
     }
 
-    /// A copy to which all retained rows move.
-    pub fn take_retained_rows(&mut self) -> Self {
-        Self { timestamp_bounds: self.timestamp_bounds, buckets: std::mem::take(&mut self.buckets) }
-    }
-
     /// Estimates the rows that `retention` does not need, as the last timestamp that needed them and their number.
     pub fn iter_garbage(&self, retention: &Retention) -> impl Iterator<Item = (u64, u64)> {
         let buckets = self.buckets.values().filter(|bucket| !retention.contains(bucket.timestamp));

@@ -13,6 +13,7 @@ use bytes::Bytes;
 use crate::Change;
 use crate::history::get_stamp_length;
 use crate::lsm::compression::decompress_value;
+use crate::lsm::run_writer::BLOCK_BYTES;
 
 const DELETION_FLAG: usize = 1;
 const NEW_FLAG: usize = 2;
@@ -28,6 +29,11 @@ pub(crate) struct StoredRow<'a> {
 }
 
 impl<'a> StoredRow<'a> {
+    #[inline]
+    pub fn can_have_stamp(self) -> bool {
+        !self.is_compressed && self.change.value.is_some_and(|value| value.len() <= BLOCK_BYTES)
+    }
+
     #[inline]
     pub fn unpack_value(self) -> io::Result<Option<Cow<'a, [u8]>>> {
         match self.change.value {

@@ -1,7 +1,7 @@
 //! Turns the changes of one table into runs.
 //!
-//! Adjacent layers become one run in each family that they change. Most of their rows are short-lived, so they are not compressed.
-//! The files of installed runs are copied as they are.
+//! Adjacent layers become one run in each family that they change. Most of their rows are short-lived, so only history files are
+//! compressed. The files of installed runs are copied as they are.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -124,7 +124,7 @@ impl CheckpointWriter<'_> {
             later.add_row(0);
             let newer = Vec::from_iter((!is_last).then_some(&later));
             let older = Vec::from_iter(older_runs.iter().flat_map(|run| &run.summary.history));
-            history = Some((source, options, HistoryFilter::new(retention, combiner, &newer, &older)));
+            history = Some((source, RunOptions::new_for_history(options.is_oldest), HistoryFilter::new(retention, combiner, &newer, &older)));
         }
         let (source, options, _) = open_source(family);
         let mut writer = FamilyWriter::new(self.directory, (source, options), history);

@@ -4,6 +4,7 @@ use std::cmp::Ordering;
 use std::io;
 use std::ops::{ControlFlow, Range};
 
+use crate::history::encode_prefix;
 use crate::lsm::block::{EncodedRow, StoredRow};
 use crate::lsm::compression::unpack_block;
 use crate::lsm::history_view::HistoryView;
@@ -61,11 +62,8 @@ impl<'a> Cursor<'a> {
 
     #[inline]
     pub fn get_row(&self) -> StoredRow<'_> {
-        let mut row = self.row.to_stored_row(&self.key, &self.block);
-        if self.run.history_view.is_some() {
-            row.change = Change { key: &self.key, value: row.change.value.or(Some(&[])), is_new: true };
-        }
-        row
+        let row = self.row.to_stored_row(&self.key, &self.block);
+        if self.run.history_view.is_some() { to_history_row(row) } else { row }
     }
 
     #[inline]
@@ -103,7 +101,9 @@ impl<'a> Cursor<'a> {
                 return Ok(false);
             }
             self.row.restore_key(&self.block, &mut self.row_key);
-            if view.encode_key(&self.row, &self.row_key, &self.block, &mut self.key) {
+            if view.has_history(&self.row, &self.row_key, &self.block) {
+                encode_prefix(&self.row_key, &mut self.key);
+                view.append_stamp(&self.row, &self.row_key, &self.block, &mut self.key);
                 self.head = KeyHead::new(&self.key);
                 return Ok(true);
             }
@@ -115,14 +115,15 @@ impl<'a> Cursor<'a> {
         let mut offset = self.row.end;
         if offset == self.block.len() {
             let Some(block_index) = self.remaining_blocks.next() else { return Ok(false) };
-            (self.block, offset) = (self.read_block(block_index)?, 0);
+            self.read_block(block_index)?;
+            offset = 0;
         }
         let row = EncodedRow::parse(&self.block, offset);
         self.row = row.ok_or_else(|| self.run.create_block_error(self.remaining_blocks.start - 1))?;
         Ok(true)
     }
 
-    fn read_block(&mut self, block_index: usize) -> io::Result<Vec<u8>> {
+    fn read_block(&mut self, block_index: usize) -> io::Result<()> {
         let index = &self.run.summary.index;
         if block_index == self.buffered_blocks.end {
             let max_offset = index.get_offset(block_index) + MAX_READ_BYTES.min(2 * self.buffer.len() as u64);
@@ -133,8 +134,14 @@ impl<'a> Cursor<'a> {
         }
         let buffer_offset = index.get_offset(self.buffered_blocks.start);
         let [start, end] = [block_index, block_index + 1].map(|each| (index.get_offset(each) - buffer_offset) as usize);
-        unpack_block(&self.buffer[start..end]).ok_or_else(|| self.run.create_block_error(block_index))
+        unpack_block(&self.buffer[start..end], &mut self.block).ok_or_else(|| self.run.create_block_error(block_index))
     }
+}
+
+/// A history view shows each row as new, and a deletion as an empty value.
+#[inline]
+fn to_history_row(row: StoredRow) -> StoredRow {
+    StoredRow { change: Change { value: row.change.value.or(Some(&[])), is_new: true, ..row.change }, ..row }
 }
 
 /// Iterates over the net change that some runs make to each key of a range.
@@ -157,7 +164,7 @@ impl<'a> MergeCursor<'a> {
         let end = range.end.as_deref().map(|end| (KeyHead::new(end), end));
         let mut result = Self { cursors: Vec::new(), unopened: Vec::new(), range, end, current_count: 0 };
         for (age, run) in runs.enumerate() {
-            match run.history_view.is_none().then(|| run.summary.index.find_large_row(&range.start)).flatten() {
+            match run.summary.history.is_none().then(|| run.summary.index.find_large_row(&range.start)).flatten() {
                 Some(key) => result.unopened.extend(range.ends_after(&key).then_some((key, age, run))),
                 None => result.open_run(run, age)?,
             }
@@ -182,6 +189,27 @@ impl<'a> MergeCursor<'a> {
             row.change.is_new = oldest.get_row().change.is_new;
         }
         Some(row)
+    }
+
+    /// The number of runs that have the current key.
+    #[inline]
+    pub fn get_version_count(&self) -> usize {
+        self.current_count
+    }
+
+    /// The history row that the version at `index` of the current row stands for, with its stamp in `stamp`. `views` has the
+    /// history view of each run.
+    #[inline]
+    pub fn get_stamped_row(
+        &self,
+        index: usize,
+        views: &[Option<&HistoryView>],
+        stamp: &mut Vec<u8>,
+    ) -> Option<StoredRow<'_>> {
+        let Cursor { age, row, key, block, .. } = &*self.cursors[index];
+        stamp.clear();
+        views[*age].filter(|view| view.has_history(row, key, block))?.append_stamp(row, key, block, stamp);
+        Some(to_history_row(row.to_stored_row(key, block)))
     }
 
     #[inline]
@@ -227,10 +255,9 @@ pub(crate) fn visit_rows<'a>(
 /// Moves the first of `cursors` to its position among the others, which are ordered.
 #[inline]
 fn sift_cursor(cursors: &mut [Box<Cursor>]) {
-    for index in 1..cursors.len() {
-        if cursors[index - 1].precedes(&cursors[index]) {
-            break;
-        }
-        cursors.swap(index - 1, index);
+    let [first, second, others @ ..] = cursors else { return };
+    if second.precedes(first) {
+        let index = 1 + others.partition_point(|other| other.precedes(first));
+        (0..index).for_each(|index| cursors.swap(index, index + 1));
     }
 }

@@ -8,7 +8,7 @@ use std::ops::Range;
 use serde::{Deserialize, Serialize};
 
 use crate::history::statistics::HistoryStatistics;
-use crate::history::{TAG_OFFSET, encode_key, encode_prefix};
+use crate::history::{TAG_OFFSET, append_stamp, encode_prefix};
 use crate::key::PREFIX_LENGTH;
 use crate::lsm::block::EncodedRow;
 use crate::lsm::filter::PrefixHash;
@@ -92,21 +92,25 @@ impl HistoryView {
         }
     }
 
-    /// Replaces the content of `output` by the history key of `row`, which is in `block`. False if it has none.
+    /// Whether `row`, which is in `block`, stands for a history row.
     #[inline]
-    pub fn encode_key(&self, row: &EncodedRow, row_key: &[u8], block: &[u8], output: &mut Vec<u8>) -> bool {
-        match *self {
-            Self::Installed(Installation { tags, timestamp, index, .. }) if tags.contains_key(row_key) => {
-                let kind = row.to_stored_row(row_key, block).change.get_kind();
-                encode_key(row_key, kind, WriteId { timestamp, index, writer: 0 }, output);
-            }
-            Self::Stamped { .. } if !row.get_stamp(block).is_empty() => {
-                encode_prefix(row_key, output);
-                output.extend_from_slice(row.get_stamp(block));
-            }
-            _ => return false,
+    pub fn has_history(&self, row: &EncodedRow, row_key: &[u8], block: &[u8]) -> bool {
+        match self {
+            Self::Installed(installation) => installation.tags.contains_key(row_key),
+            Self::Stamped { .. } => !row.get_stamp(block).is_empty(),
         }
-        true
+    }
+
+    /// Requires [`Self::has_history`].
+    #[inline]
+    pub fn append_stamp(&self, row: &EncodedRow, row_key: &[u8], block: &[u8], output: &mut Vec<u8>) {
+        match *self {
+            Self::Installed(Installation { timestamp, index, .. }) => {
+                let kind = row.to_stored_row(row_key, block).change.get_kind();
+                append_stamp(row_key, kind, WriteId { timestamp, index, writer: 0 }, output);
+            }
+            Self::Stamped { .. } => output.extend_from_slice(row.get_stamp(block)),
+        }
     }
 
     /// No block from `start` up to the result has a history row. `last_key` ends the block before `start`, if that is known.

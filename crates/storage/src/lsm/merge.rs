@@ -1,7 +1,6 @@
-//! One merge of adjacent runs of a family, of its history family, or of both.
+//! One merge of adjacent runs of a family, of runs of its history family, or of both.
 
 use std::io;
-use std::ops::Range;
 use std::slice;
 use std::sync::Arc;
 
@@ -13,15 +12,16 @@ use crate::lsm::cursor::MergeCursor;
 use crate::lsm::directory::{Directory, RunId};
 use crate::lsm::family::Family;
 use crate::lsm::family_writer::{FamilyRuns, FamilyWriter, RowSource};
+use crate::lsm::history_view::HistoryView;
 use crate::lsm::policy::{Candidates, Selection, select_inputs};
 use crate::lsm::run::Run;
 use crate::lsm::run_writer::RunOptions;
 use crate::lsm::tables::Tables;
-use crate::{DeltaCombiner, KeyRange, Retention};
+use crate::{DeltaCombiner, KeyRange, Retention, get_history_range};
 
 struct Inputs {
     family: Family,
-    /// Adjacent, and newest first.
+    /// Newest first.
     runs: Vec<Arc<Run>>,
     options: RunOptions,
 }
@@ -50,19 +50,20 @@ impl Merge {
         let history_candidates = history.as_ref().map(|(family, retention, _)| (list_candidates(*family), retention));
         let Selection { rows, history: history_indexes, output_bytes, is_compressed } =
             select_inputs(family.keys, &list_candidates(family), history_candidates, &discarded)?;
-        let create_inputs = |family, indexes: Range<usize>| {
+        let history = history.zip(history_indexes.last()).map(|((family, retention, combiner), &last_index)| {
             let runs = tables.get_runs(family);
-            let options = RunOptions::new(family, indexes.end == runs.len(), is_compressed);
-            Inputs { family, runs: runs[indexes].to_vec(), options }
-        };
-        let history = history.filter(|_| !history_indexes.is_empty()).map(|(family, retention, combiner)| {
-            let runs = tables.get_runs(family);
-            let [newer, older] = [&runs[..history_indexes.start], &runs[history_indexes.end..]]
-                .map(|runs| Vec::from_iter(runs.iter().flat_map(|run| &run.summary.history)));
-            (create_inputs(family, history_indexes), HistoryFilter::new(retention, combiner, &newer, &older))
+            let [newer, older] = [0..last_index, last_index..runs.len()].map(|indexes| {
+                let others = indexes.filter(|index| history_indexes.binary_search(index).is_err());
+                Vec::from_iter(others.flat_map(|index| &runs[index].summary.history))
+            });
+            let options = RunOptions::new_for_history(last_index + 1 == runs.len());
+            let runs = history_indexes.iter().map(|&index| runs[index].clone()).collect();
+            (Inputs { family, runs, options }, HistoryFilter::new(retention, combiner, &newer, &older))
         });
+        let options = RunOptions::new(family, rows.end == tables.get_runs(family).len(), is_compressed);
+        let rows = Inputs { family, runs: tables.get_runs(family)[rows].to_vec(), options };
         let ranges = discarded.list_remaining_parts(&KeyRange::all());
-        Some(Self { rows: create_inputs(family, rows), history, ranges, output_bytes })
+        Some(Self { rows, history, ranges, output_bytes })
     }
 
     fn iter_inputs(&self) -> impl Iterator<Item = &Inputs> {
@@ -74,24 +75,40 @@ impl Merge {
     }
 
     pub fn create_writer<'a>(&'a self, directory: &'a Directory) -> io::Result<FamilyWriter<'a, RunSource<'a>>> {
-        let open_source = |Inputs { family, runs, .. }: &'a Inputs| {
-            let mut source =
-                RunSource { directory, shard: family.shard, runs, ranges: self.ranges.iter(), cursor: None };
+        let open_source = |runs, views| {
+            let (shard, ranges) = (self.rows.family.shard, self.ranges.iter());
+            let mut source = RunSource { directory, shard, runs, views, ranges, cursor: None };
             source.advance().map(|()| source)
         };
-        let history = match &self.history {
-            Some((inputs, filter)) => Some((open_source(inputs)?, inputs.options, filter.clone())),
-            None => None,
-        };
-        Ok(FamilyWriter::new(directory, (open_source(&self.rows)?, self.rows.options), history))
+        let (rows, mut views, mut history) = (Vec::from_iter(self.rows.runs.iter().map(Arc::as_ref)), Vec::new(), None);
+        if let Some((inputs, filter)) = &self.history {
+            let mut runs = Vec::from_iter(inputs.runs.iter().map(Arc::as_ref));
+            if self.can_take_stamps_from_rows(inputs) {
+                let take_view =
+                    |run: &&Run| runs.remove(runs.iter().position(|view| view.id == run.id)?).history_view.as_ref();
+                views = rows.iter().map(take_view).collect();
+            }
+            history = Some((open_source(runs, Vec::new())?, inputs.options, filter.clone()));
+        }
+        Ok(FamilyWriter::new(directory, (open_source(rows, views)?, self.rows.options), history))
     }
 
+    /// False if a run of `history` can delete the history row of a stamp, or if a row or its history can be discarded alone.
+    fn can_take_stamps_from_rows(&self, history: &Inputs) -> bool {
+        let history_end = get_history_range(&KeyRange::all()).end.unwrap_or_default();
+        !history.runs.iter().any(|run| run.has_replacements())
+            && self.ranges.first().is_some_and(|range| range.start.is_empty() && range.ends_after(&history_end))
+    }
+
+    /// The outputs take the position of the oldest input.
     pub fn replace_inputs(&self, tables: &mut Tables, FamilyRuns { rows, history }: FamilyRuns) {
-        for (inputs, outputs) in self.iter_inputs().zip([rows, history]).filter(|(inputs, _)| !inputs.runs.is_empty()) {
+        for (inputs, outputs) in self.iter_inputs().zip([rows, history]) {
+            let is_input = |run: &Arc<Run>| inputs.runs.iter().any(|input| input.id == run.id);
             // The inputs are gone if a checkpoint has cleared the table.
             let runs = tables.runs.entry(inputs.family).or_default();
-            if let Some(start) = runs.iter().position(|run| run.id == inputs.runs[0].id) {
-                runs.splice(start..start + inputs.runs.len(), outputs);
+            if let Some(index) = runs.iter().rposition(is_input) {
+                runs.splice(index..index, outputs);
+                runs.retain(|run| !is_input(run));
             }
         }
     }
@@ -101,7 +118,9 @@ impl Merge {
 pub(crate) struct RunSource<'a> {
     directory: &'a Directory,
     shard: ShardId,
-    runs: &'a [Arc<Run>],
+    runs: Vec<&'a Run>,
+    /// For each of `runs`, the view whose stamps this source supplies. It can be empty.
+    views: Vec<Option<&'a HistoryView>>,
     /// Those that follow the cursor's.
     ranges: slice::Iter<'a, KeyRange>,
     cursor: Option<MergeCursor<'a>>,
@@ -114,7 +133,7 @@ impl RunSource<'_> {
         while self.get_row().is_none()
             && let Some(range) = self.ranges.next()
         {
-            self.cursor = Some(MergeCursor::open(self.runs.iter().map(Arc::as_ref), range)?);
+            self.cursor = Some(MergeCursor::open(self.runs.iter().copied(), range)?);
         }
         Ok(())
     }
@@ -129,5 +148,15 @@ impl RowSource for RunSource<'_> {
     #[inline]
     fn advance(&mut self) -> io::Result<()> {
         self.find_next_row().map_err(|error| self.directory.handle_read_error(self.shard, error))
+    }
+
+    #[inline]
+    fn get_version_count(&self) -> usize {
+        self.cursor.as_ref().filter(|_| !self.views.is_empty()).map_or(0, MergeCursor::get_version_count)
+    }
+
+    #[inline]
+    fn get_stamped_row(&self, index: usize, stamp: &mut Vec<u8>) -> Option<StoredRow<'_>> {
+        self.cursor.as_ref()?.get_stamped_row(index, &self.views, stamp)
     }
 }

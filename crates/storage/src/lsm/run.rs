@@ -19,7 +19,7 @@ use serde::{Deserialize, Serialize};
 use crate::history::statistics::HistoryStatistics;
 use crate::lsm::block::{EncodedRow, StoredRow, count_shared_bytes};
 use crate::lsm::checksum::{create_corruption_error, verify_checksum};
-use crate::lsm::compression::unpack_block;
+use crate::lsm::compression::unpack_block_in_place;
 use crate::lsm::cursor::Cursor;
 use crate::lsm::directory::RunId;
 use crate::lsm::filter::Filter;
@@ -82,8 +82,8 @@ impl BlockIndex {
         self.heads[block_index].to_key(&self.tails[self.get_starts(block_index).1..self.ends[block_index].1])
     }
 
-    /// The first key from `start` on, if it is that of a row that is much larger than a block. A block with several rows has at most
-    /// [`BLOCK_BYTES`] apart from its last key and a few bytes of framing.
+    /// The first key from `start` on, if it is that of a row that is much larger than a block. Unless it has history rows, a block
+    /// with several rows has at most [`BLOCK_BYTES`] apart from its last key and a few bytes of framing.
     pub fn find_large_row(&self, start: &[u8]) -> Option<Vec<u8>> {
         let block_index = self.find_block(start);
         let ((start_offset, tail_start), &(end_offset, tail_end)) =
@@ -200,6 +200,11 @@ impl Run {
         self.summary.tags.iter().map(|tag| tag.row_bytes + tag.tombstone_bytes).sum()
     }
 
+    /// Whether it can have a key that an older run has too.
+    pub fn has_replacements(&self) -> bool {
+        self.summary.tags.iter().any(|tag| tag.replacement_count > 0)
+    }
+
     /// The share of [`Self::get_byte_count`] that is in `range`, to within a block. It is 0 if no row is.
     pub fn estimate_range_bytes(&self, range: &KeyRange) -> u64 {
         let index = &self.summary.index;
@@ -216,10 +221,10 @@ impl Run {
         self.file.read_at(buffer, start)
     }
 
-    fn read_rows(&self, block_index: usize) -> io::Result<Vec<u8>> {
-        let mut block = Vec::new();
-        self.read_blocks(block_index..block_index + 1, &mut block)?;
-        unpack_block(&block).ok_or_else(|| self.create_block_error(block_index))
+    /// Replaces the content of `rows`.
+    fn read_rows(&self, block_index: usize, rows: &mut Vec<u8>) -> io::Result<()> {
+        self.read_blocks(block_index..block_index + 1, rows)?;
+        unpack_block_in_place(rows).ok_or_else(|| self.create_block_error(block_index))
     }
 
     pub fn create_block_error(&self, block_index: usize) -> io::Error {
@@ -241,7 +246,14 @@ impl Run {
         let (mut guard, mut uncached) = (self.last_block.try_lock(), None);
         let rows = match guard.as_deref_mut().unwrap_or(&mut uncached) {
             Some((index, rows)) if *index == block_index => rows,
-            block => &block.insert((block_index, self.read_rows(block_index)?)).1,
+            block => {
+                let mut rows = block.take().unwrap_or_default().1;
+                if rows.capacity() > 2 * BLOCK_BYTES {
+                    rows = Vec::new();
+                }
+                self.read_rows(block_index, &mut rows)?;
+                &block.insert((block_index, rows)).1
+            }
         };
         let Some(row) = search_block(rows, key).ok_or_else(|| self.create_block_error(block_index))? else {
             return Ok(None);

@@ -91,6 +91,8 @@ impl Database {
             let result = write.await;
             if result.is_ok() {
                 database.retire_frozen_layers();
+            } else {
+                database.tables.borrow().values().for_each(Table::restore_frozen);
             }
             database.is_writing_checkpoint.set(false);
             let _ = sender.send(result);

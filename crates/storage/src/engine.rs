@@ -42,8 +42,8 @@ pub trait Engine: EngineReader {
     }
 
     /// Applies `tables`, which are in ascending shard order, and blocks until they are durable. Readers and crash
-    /// recovery see all of the changes or none of them, also after an error. Calls do not overlap. If `tables` have installed
-    /// runs, their compaction can wait for a further call, whose `tables` can be empty.
+    /// recovery see all of the changes or none of them. After an error, readers and the next call see none. Calls do not overlap.
+    /// If `tables` have installed runs, their compaction can wait for a further call, whose `tables` can be empty.
     fn write_checkpoint(&self, tables: &[TableChanges]) -> io::Result<()>;
 }
 

@@ -101,6 +101,10 @@ impl Layer {
         Self { is_cleared: true, byte_count: WRITE_OVERHEAD_BYTES, ..Self::default() }
     }
 
+    pub fn is_cleared(&self) -> bool {
+        self.is_cleared
+    }
+
     pub fn is_empty(&self) -> bool {
         !self.is_cleared && self.sections.tags.is_empty()
     }

@@ -19,12 +19,20 @@ pub(crate) enum Sealed {
 }
 
 impl Sealed {
+    pub fn get_byte_count(&self) -> usize {
+        match self {
+            Self::Layer(layer) => layer.byte_count,
+            Self::Run(run) => run.byte_count,
+        }
+    }
+
     /// The memory, divided by the number of its owners.
     pub fn get_byte_share(&self) -> usize {
-        match self {
-            Self::Layer(layer) => layer.byte_count / Arc::strong_count(layer),
-            Self::Run(run) => run.byte_count / Arc::strong_count(run),
-        }
+        let owner_count = match self {
+            Self::Layer(layer) => Arc::strong_count(layer),
+            Self::Run(run) => Arc::strong_count(run),
+        };
+        self.get_byte_count() / owner_count
     }
 }
 

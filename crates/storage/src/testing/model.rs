@@ -38,8 +38,7 @@ impl ModelTable {
 enum Outcome {
     #[default]
     Success,
-    ErrorBeforeWrite,
-    ErrorAfterWrite,
+    Error,
 }
 
 #[derive(Clone, Debug)]
@@ -128,9 +127,7 @@ fn generate_operation() -> impl Strategy<Value = Operation> {
     };
     let build_short_range = |(start, key_count)| KeyRange::new(build_key(start), build_key(start + key_count));
     let discarded_range = prop_oneof![1 => range(), 9 => (0..KEY_COUNT - 16, 0..16u8).prop_map(build_short_range)];
-    let outcome = prop_oneof![
-        3 => Just(Outcome::Success), 1 => Just(Outcome::ErrorBeforeWrite), 1 => Just(Outcome::ErrorAfterWrite),
-    ];
+    let outcome = prop_oneof![3 => Just(Outcome::Success), 2 => Just(Outcome::Error)];
     let write = (key(), prop_oneof![Just(1), key()], value(), any::<bool>()).prop_map(
         |(first_key, key_count, value, prefers_insert)| Operation::Write {
             first_key,
@@ -182,11 +179,11 @@ impl Engine for FaultyEngine {
     }
 
     fn write_checkpoint(&self, tables: &[TableChanges]) -> io::Result<()> {
-        let outcome = *self.outcome.lock().unwrap();
-        if outcome != Outcome::ErrorBeforeWrite {
-            self.inner.write_checkpoint(tables).unwrap();
+        if *self.outcome.lock().unwrap() == Outcome::Error {
+            return Err(io::ErrorKind::StorageFull.into());
         }
-        if outcome == Outcome::Success { Ok(()) } else { Err(io::ErrorKind::StorageFull.into()) }
+        self.inner.write_checkpoint(tables).unwrap();
+        Ok(())
     }
 }
 
@@ -356,7 +353,7 @@ impl Process {
             Some(Checkpoint { result, unwritten: Some(tables) }) => {
                 *self.engine.outcome.lock().unwrap() = outcome;
                 self.runtime.run_jobs();
-                if outcome != Outcome::ErrorBeforeWrite {
+                if outcome == Outcome::Success {
                     self.durable = tables;
                 }
                 self.checkpoint = Some(Checkpoint { result, unwritten: None });

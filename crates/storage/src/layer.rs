@@ -8,7 +8,7 @@ use std::sync::{Arc, LazyLock, Mutex, OnceLock};
 use bytes::Bytes;
 
 use crate::index::Kind;
-use crate::section::{Base, DeltaCombiner, LowerReader, Section, WRITE_OVERHEAD_BYTES};
+use crate::section::{Base, DeltaCombiner, LowerReader, Section, WRITE_OVERHEAD_BYTES, get_or_compute};
 use crate::{Change, KeyHead, KeyRange};
 
 /// A scan of a sealed layer folds up to this many keys for itself alone. For more, it copies their sections.
@@ -241,7 +241,7 @@ impl FrozenSection {
     fn get_folded(&self, range: &KeyRange, base: &Base, expects_reads: bool) -> &Section {
         let indexed = self.get_indexed(base, !expects_reads);
         match indexed.find_deferred_head(range) {
-            Some(_) => self.folded.get_or_init(|| indexed.copy_folded(base)),
+            Some(_) => get_or_compute(&self.folded, || indexed.copy_folded(base)),
             None => indexed,
         }
     }
@@ -273,6 +273,18 @@ impl FrozenLayer {
 
     pub fn can_unfreeze(&self) -> bool {
         self.sections.sections.iter().all(|section| section.source.is_none())
+    }
+
+    pub fn is_indexed(&self, range: &KeyRange) -> bool {
+        self.sections.sections[self.sections.find_indexes(range)].iter().all(|section| section.indexed.get().is_some())
+    }
+
+    /// Afterwards, no read of `range` makes another thread wait.
+    pub fn index_range(&self, range: &KeyRange, lower: LowerReader) {
+        let base = &Base::new(self.combiner, self.is_cleared, lower);
+        for section in &self.sections.sections[self.sections.find_indexes(range)] {
+            section.get_indexed(base, false);
+        }
     }
 
     /// Like [`Layer::get`].

@@ -4,6 +4,7 @@ use std::ops::ControlFlow;
 use std::sync::Arc;
 
 use bytes::Bytes;
+use pandofs_runtime::SharedRuntime;
 use pandofs_types::ShardId;
 
 use crate::scan::collect_rows;
@@ -21,6 +22,15 @@ pub struct TableReader {
 }
 
 impl TableReader {
+    /// Must precede reads of `range` on a thread of low priority. The first reader of a sealed section indexes it, while an event loop
+    /// that needs it waits, so this does that at the normal priority.
+    pub async fn index_range(&self, runtime: &SharedRuntime, range: KeyRange) {
+        if !self.get_lower_rows().is_indexed(&range) {
+            let reader = self.clone();
+            runtime.run_blocking(move || reader.get_lower_rows().index_range(&range)).await;
+        }
+    }
+
     pub fn get(&self, key: &[u8]) -> Option<Bytes> {
         if self.discarded.contains(key) { None } else { self.get_lower_rows().get(key) }
     }

@@ -67,6 +67,19 @@ impl<'a> LowerRows<'a> {
         })
     }
 
+    /// Whether [`Self::index_range`] has nothing to do.
+    pub fn is_indexed(&self, range: &KeyRange) -> bool {
+        self.sealed.iter().all(|sealed| !matches!(sealed, Sealed::Layer(layer) if !layer.is_indexed(range)))
+    }
+
+    pub fn index_range(&self, range: &KeyRange) {
+        for (index, sealed) in self.sealed.iter().enumerate() {
+            if let Sealed::Layer(layer) = sealed {
+                layer.index_range(range, &|key| self.get_rows_below(index).get(key));
+            }
+        }
+    }
+
     /// The changes of each of `self.sealed`, with all deltas folded.
     pub fn list_changes(self) -> Vec<SealedChanges<'a>> {
         let convert = |(index, sealed): (usize, &'a Sealed)| match sealed {

@@ -51,14 +51,22 @@ impl<'a> Base<'a> {
 #[derive(Clone, Default)]
 struct DeferredDeltas {
     deltas: Vec<Slot>,
-    /// The row below a frozen section. It is read once, because the checkpoint replaces it.
+    /// The row below a frozen section. The first result is kept, because the checkpoint replaces the row.
     lower_value: OnceLock<Option<Bytes>>,
 }
 
 impl DeferredDeltas {
     fn get_lower_value(&self, key: &[u8], base: &Base) -> &Option<Bytes> {
-        self.lower_value.get_or_init(|| base.read_row(key))
+        get_or_compute(&self.lower_value, || base.read_row(key))
     }
+}
+
+/// Like [`OnceLock::get_or_init`], but concurrent callers each run `compute`, so that none waits for a thread of lower priority.
+pub(crate) fn get_or_compute<T>(cell: &OnceLock<T>, compute: impl FnOnce() -> T) -> &T {
+    cell.get().unwrap_or_else(|| {
+        let value = compute();
+        cell.get_or_init(|| value)
+    })
 }
 
 #[derive(Clone, Default)]

@@ -21,6 +21,11 @@ pub trait EngineReader: Send + Sync {
 
     /// Visits the rows in `range` in ascending key order, until `visitor` breaks. `range` is not empty.
     fn scan(&self, shard: ShardId, range: &KeyRange, visitor: &mut RowVisitor) -> io::Result<()>;
+
+    /// Like [`Self::scan`], but it can omit history rows with a timestamp above `through`.
+    fn scan_through(&self, shard: ShardId, range: &KeyRange, _through: u64, visitor: &mut RowVisitor) -> io::Result<()> {
+        self.scan(shard, range, visitor)
+    }
 }
 
 /// Durable ordered tables, one per shard.

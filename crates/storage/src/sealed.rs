@@ -92,9 +92,14 @@ impl<'a> LowerRows<'a> {
     }
 
     pub fn visit_rows(&self, range: &KeyRange, visitor: &mut RowVisitor) -> ControlFlow<()> {
-        let Some((newest, sealed)) = self.sealed.split_last() else { return self.visit_engine(range, visitor) };
+        self.visit_rows_through(range, u64::MAX, visitor)
+    }
+
+    /// See [`EngineReader::scan_through`].
+    pub fn visit_rows_through(&self, range: &KeyRange, through: u64, visitor: &mut RowVisitor) -> ControlFlow<()> {
+        let Some((newest, sealed)) = self.sealed.split_last() else { return self.visit_engine(range, through, visitor) };
         let lower = Self { sealed, ..*self };
-        let visit_lower = |visitor: &mut RowVisitor| lower.visit_rows(range, visitor);
+        let visit_lower = |visitor: &mut RowVisitor| lower.visit_rows_through(range, through, visitor);
         match newest {
             Sealed::Layer(layer) => match layer.get_scan_views(range, &|key| lower.get(key)) {
                 (view, None) => visit_layer(&view, range, visitor, visit_lower),
@@ -106,10 +111,10 @@ impl<'a> LowerRows<'a> {
         }
     }
 
-    fn visit_engine(&self, range: &KeyRange, visitor: &mut RowVisitor) -> ControlFlow<()> {
+    fn visit_engine(&self, range: &KeyRange, through: u64, visitor: &mut RowVisitor) -> ControlFlow<()> {
         let mut flow = ControlFlow::Continue(());
         if !range.is_empty() {
-            let result = self.engine.scan(self.shard, range, &mut |key, value| {
+            let result = self.engine.scan_through(self.shard, range, through, &mut |key, value| {
                 flow = visitor(key, value);
                 flow
             });

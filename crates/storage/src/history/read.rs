@@ -8,6 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use super::key::{encode_key, get_history_range, get_live_range, get_next_key, get_row_range};
 use super::{HistoryKey, Retention, WriteId, WriteKind};
+use crate::scan::collect_rows;
 use crate::{DeltaCombiner, KeyRange, ScanLimit, Table};
 
 type Row = (Bytes, Bytes);
@@ -75,7 +76,8 @@ impl Table {
 
     /// Scans the start of `range` as of `timestamp`. `limit` bounds the history rows that are read, and must not be zero.
     pub fn scan_as_of(&self, range: &KeyRange, timestamp: u64, limit: ScanLimit) -> HistoryPage {
-        let (history, mut page) = (self.scan(&get_history_range(range), limit), HistoryPage::default());
+        let history = collect_rows(limit, |visitor| self.visit_history(&get_history_range(range), timestamp, visitor));
+        let mut page = HistoryPage::default();
         let is_same_row = |left: &Row, right: &Row| {
             HistoryKey::decode_stored(&left.0).prefix == HistoryKey::decode_stored(&right.0).prefix
         };
@@ -155,7 +157,7 @@ impl Table {
     fn load_writes(&self, key: &[u8], through: u64, skips_deletions: bool) -> Vec<Row> {
         let mut rows = Vec::new();
         if get_live_range().contains(key) {
-            let _ = self.visit_rows(&get_row_range(key, through), &mut |key, value| {
+            let _ = self.visit_history(&get_row_range(key, through), through, &mut |key, value| {
                 if skips_deletions && rows.is_empty() && HistoryKey::decode_stored(key).kind == WriteKind::Delete {
                     return ControlFlow::Continue(());
                 }

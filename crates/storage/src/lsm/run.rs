@@ -8,7 +8,7 @@
 
 use std::cmp::Ordering;
 use std::io;
-use std::ops::Range;
+use std::ops::{Range, RangeInclusive};
 use std::sync::{Arc, Mutex};
 
 use bytes::Bytes;
@@ -203,6 +203,14 @@ impl Run {
     /// Whether it can have a key that an older run has too.
     pub fn has_replacements(&self) -> bool {
         self.summary.tags.iter().any(|tag| tag.replacement_count > 0)
+    }
+
+    /// False only for a run of history rows, if it has no key with one of `timestamps`.
+    pub fn may_have_timestamps(&self, timestamps: RangeInclusive<u64>) -> bool {
+        let bounds = self.summary.history.as_ref().and_then(|history| history.timestamp_bounds);
+        // The bounds do not cover tombstones.
+        bounds.is_none_or(|(least, greatest)| least <= *timestamps.end() && *timestamps.start() <= greatest)
+            || self.has_replacements()
     }
 
     /// The share of [`Self::get_byte_count`] that is in `range`, to within a block. It is 0 if no row is.

@@ -15,7 +15,7 @@ use crate::lsm::family::{Family, KeyFamily, LOG_TAG};
 use crate::lsm::filter::PrefixHash;
 use crate::lsm::history_view::HistoryView;
 use crate::lsm::run::Run;
-use crate::{DiscardedRanges, EngineReader, KeyHead, KeyRange, RowVisitor};
+use crate::{DiscardedRanges, EngineReader, HistoryKey, KeyHead, KeyRange, RowVisitor};
 
 #[derive(Clone, Default)]
 pub(crate) struct Tables {
@@ -71,6 +71,8 @@ impl EngineReader for Tables {
     fn get(&self, shard: ShardId, key: &[u8]) -> io::Result<Option<Bytes>> {
         let head = KeyHead::new(key);
         let runs = self.iter_family_runs(Family::new(shard, key), head.get_tag()..=head.get_tag());
+        let timestamp = HistoryKey::decode(key).map(|key| key.timestamp);
+        let runs = runs.filter(|run| timestamp.is_none_or(|timestamp| run.may_have_timestamps(timestamp..=timestamp)));
         for run in select_runs(runs, Some(head.get_prefix())) {
             if let Some(value) = run.get(key)? {
                 return Ok(value);
@@ -80,10 +82,15 @@ impl EngineReader for Tables {
     }
 
     fn scan(&self, shard: ShardId, range: &KeyRange, visitor: &mut RowVisitor) -> io::Result<()> {
+        self.scan_through(shard, range, u64::MAX, visitor)
+    }
+
+    fn scan_through(&self, shard: ShardId, range: &KeyRange, through: u64, visitor: &mut RowVisitor) -> io::Result<()> {
         let tags = get_tag_range(range);
         for keys in KeyFamily::iter_all().filter(|&keys| keys != KeyFamily::LOG && keys.overlaps(range)) {
-            let runs =
-                select_runs(self.iter_family_runs(Family { shard, keys }, tags.clone()), range.get_common_prefix());
+            let runs = self.iter_family_runs(Family { shard, keys }, tags.clone());
+            let runs = runs.filter(|run| run.may_have_timestamps(0..=through));
+            let runs = select_runs(runs, range.get_common_prefix());
             if visit_rows(runs, range, |row| Ok(visitor(row.change.key, row.unpack_value()?.as_deref())))?.is_break() {
                 break;
             }

@@ -25,6 +25,12 @@ impl PrefixHash {
         Self(mix(mix(mix((prefix >> 64) as u64) ^ prefix as u64)))
     }
 
+    /// True for about one prefix in `interval`.
+    #[inline]
+    pub fn is_sampled(self, interval: u64) -> bool {
+        self.0.is_multiple_of(interval)
+    }
+
     fn get_block_index(self, block_count: usize) -> usize {
         (((self.0 >> 32) * block_count as u64) >> 32) as usize
     }

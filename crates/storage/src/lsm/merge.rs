@@ -3,6 +3,7 @@
 use std::io;
 use std::slice;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 
 use pandofs_types::ShardId;
 
@@ -18,6 +19,11 @@ use crate::lsm::run::Run;
 use crate::lsm::run_writer::RunOptions;
 use crate::lsm::tables::Tables;
 use crate::{DeltaCombiner, KeyRange, Retention, get_history_range};
+
+/// Merging a row takes about as long as this many tests of a filter.
+const ROW_COST: u64 = 16;
+/// Merging this many rows costs less than keeping their files.
+const FREE_ROW_COUNT: u64 = 4096;
 
 struct Inputs {
     family: Family,
@@ -72,6 +78,15 @@ impl Merge {
 
     pub fn iter_input_ids(&self) -> impl Iterator<Item = (Family, RunId)> {
         self.iter_inputs().flat_map(|inputs| inputs.runs.iter().map(|run| (inputs.family, run.id)))
+    }
+
+    /// Whether reads have spent as much on the input files as this merge costs. It saves most of that from then on.
+    pub fn is_paid_by_reads(&self) -> bool {
+        let files = self.iter_inputs().flat_map(|inputs| &inputs.runs).filter(|run| run.history_view.is_none());
+        let (row_count, read_cost) = files.fold((0, 0), |(row_count, read_cost), run| {
+            (row_count + run.get_row_count(), read_cost + run.read_cost.load(Ordering::Relaxed))
+        });
+        row_count <= FREE_ROW_COUNT + read_cost / ROW_COST
     }
 
     pub fn create_writer<'a>(&'a self, directory: &'a Directory) -> io::Result<FamilyWriter<'a, RunSource<'a>>> {

@@ -9,6 +9,7 @@
 use std::cmp::Ordering;
 use std::io;
 use std::ops::{Range, RangeInclusive};
+use std::sync::atomic::AtomicU64;
 use std::sync::{Arc, Mutex};
 
 use bytes::Bytes;
@@ -161,13 +162,15 @@ pub(crate) struct Run {
     pub summary: Summary,
     /// Set if this run consists of the history of the file's rows.
     pub history_view: Option<HistoryView>,
+    /// An estimate of what reads have spent on this run, in tests of its filter.
+    pub read_cost: AtomicU64,
     /// Batches and checkpoints read keys in ascending order, so consecutive point reads often share a block.
     last_block: Mutex<Option<(usize, Vec<u8>)>>,
 }
 
 impl Run {
     pub fn new(id: RunId, file: Arc<dyn File>, summary: Summary) -> Self {
-        Self { id, file, summary, history_view: None, last_block: Mutex::default() }
+        Self { id, file, summary, history_view: None, read_cost: AtomicU64::new(0), last_block: Mutex::default() }
     }
 
     pub fn load(id: RunId, file: Arc<dyn File>) -> io::Result<Self> {
@@ -193,6 +196,10 @@ impl Run {
             read_summary(self.id, &*self.file)?;
         }
         Ok(end)
+    }
+
+    pub fn get_row_count(&self) -> u64 {
+        self.summary.tags.iter().map(|tag| tag.row_count).sum()
     }
 
     /// The size of all blocks before their compression.

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::io;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 
 use bytes::Bytes;
 use pandofs_types::ShardId;
@@ -16,6 +17,11 @@ use crate::lsm::filter::PrefixHash;
 use crate::lsm::history_view::HistoryView;
 use crate::lsm::run::Run;
 use crate::{DiscardedRanges, EngineReader, HistoryKey, KeyHead, KeyRange, RowVisitor};
+
+/// Only one test of a filter in this many is counted, because threads share the counter.
+const SAMPLE_INTERVAL: u64 = 64;
+/// Reading a block takes about as long as this many tests of a filter.
+const SEEK_COST: u64 = 100;
 
 #[derive(Clone, Default)]
 pub(crate) struct Tables {
@@ -55,13 +61,17 @@ impl Tables {
     }
 }
 
-/// Those of `runs` that can have a key with `prefix`, or all of them.
+/// Those of `runs` that can have a key with `prefix`, or all of them. It updates their [`Run::read_cost`].
 pub(crate) fn select_runs<'a>(
     runs: impl Iterator<Item = &'a Run>,
     prefix: Option<u128>,
 ) -> impl Iterator<Item = &'a Run> {
     let hash = prefix.map(PrefixHash::new);
+    let read_cost = hash.map_or(SEEK_COST, |hash| if hash.is_sampled(SAMPLE_INTERVAL) { SAMPLE_INTERVAL } else { 0 });
     runs.filter(move |run| {
+        if read_cost > 0 {
+            run.read_cost.fetch_add(read_cost, Ordering::Relaxed);
+        }
         let hash = if run.history_view.is_some() { prefix.map(HistoryView::hash_prefix) } else { hash };
         hash.is_none_or(|hash| run.summary.filter.may_contain(hash))
     })

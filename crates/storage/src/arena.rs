@@ -22,6 +22,23 @@ impl Address {
     }
 }
 
+/// Starts to load the memory that the next appends to `vector` will write. An event loop appends to hundreds of vectors in turn,
+/// which is more than the processor's own prefetcher follows.
+#[inline]
+pub(crate) fn prefetch_unused_bytes<T, const LINE_COUNT: usize>(vector: &[T]) {
+    #[cfg(target_arch = "x86_64")]
+    for line_index in 1..=LINE_COUNT {
+        use std::arch::x86_64::{_MM_HINT_T0, _mm_prefetch};
+        let address = vector.as_ptr_range().end.cast::<i8>().wrapping_add(line_index * CACHE_LINE_BYTES);
+        // SAFETY: a prefetch accesses no memory, and accepts any address.
+        #[allow(unsafe_code)]
+        unsafe {
+            _mm_prefetch::<_MM_HINT_T0>(address);
+        }
+    }
+    let _ = vector;
+}
+
 #[derive(Clone, Default)]
 pub(crate) struct Arena {
     chunks: Vec<Vec<u8>>,
@@ -42,7 +59,22 @@ impl Arena {
         chunk.extend_from_slice(&(key.len() as u64 | (value.len() as u64) << 32).to_le_bytes());
         chunk.extend_from_slice(key);
         chunk.extend_from_slice(value);
+        prefetch_unused_bytes::<_, 3>(chunk);
         Address { chunk_index: chunk_index.try_into().expect("checkpoints bound the size of a layer"), offset }
+    }
+
+    /// `address` must be that of the last record.
+    #[inline]
+    pub fn remove_last_record(&mut self, Address { chunk_index, offset }: Address) {
+        self.chunks[usize::from(chunk_index)].truncate(offset as usize);
+    }
+
+    /// Whether the record at `address` is the last one.
+    #[inline]
+    pub fn is_last_record(&self, address: Address) -> bool {
+        let (key, value) = self.get_record(address);
+        let end = address.offset as usize + RECORD_HEADER_BYTES + key.len() + value.len();
+        usize::from(address.chunk_index) + 1 == self.chunks.len() && self.chunks.last().map(Vec::len) == Some(end)
     }
 
     /// Loads the start of each record into the CPU cache. The misses overlap, unlike those of the code that uses them.

@@ -36,6 +36,12 @@ pub(crate) fn merge_layers<'a>(
     let changes = layers.iter().map(|layer| layer.iter_changes(range));
     let mut cursors = Vec::from_iter(changes.filter_map(|mut changes| Some((changes.next()?, changes))));
     std::iter::from_fn(move || {
+        if let [(change, changes)] = &mut cursors[..] {
+            return Some(match changes.next() {
+                Some(next) => std::mem::replace(change, next),
+                None => cursors.remove(0).0,
+            });
+        }
         // Of equal keys, this is the oldest.
         let (first_index, &(mut result, _)) = cursors.iter().enumerate().min_by_key(|(_, (change, _))| change.key)?;
         let mut index = 0;
@@ -123,8 +129,8 @@ impl Layer {
             sections.insert(index, Section::default());
             index
         });
-        self.sections.sections[index].append_write(head, kind, key, value);
-        self.byte_count += WRITE_OVERHEAD_BYTES + key.len() + value.len();
+        let freed_bytes = self.sections.sections[index].append_write(head, kind, key, value);
+        self.byte_count = self.byte_count + WRITE_OVERHEAD_BYTES + key.len() + value.len() - freed_bytes;
     }
 
     /// Stores `value`, or deletes the row if it is `None`.

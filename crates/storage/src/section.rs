@@ -12,7 +12,7 @@ use std::sync::OnceLock;
 
 use bytes::Bytes;
 
-use crate::arena::{Arena, RECORD_HEADER_BYTES};
+use crate::arena::{Arena, RECORD_HEADER_BYTES, prefetch_unused_bytes};
 use crate::index::{Index, Kind, Position, Slot};
 use crate::{Change, KeyHead, KeyRange};
 
@@ -20,8 +20,8 @@ use crate::{Change, KeyHead, KeyRange};
 /// must depend only on its arguments.
 pub type DeltaCombiner = fn(key: &[u8], value: Option<&[u8]>, deltas: &[&[u8]]) -> Option<Bytes>;
 
-/// The memory of a write apart from its key and value: a slot before indexing, and one in a leaf.
-pub(crate) const WRITE_OVERHEAD_BYTES: usize = RECORD_HEADER_BYTES + 2 * size_of::<Slot>();
+/// The memory of a write apart from its key and value: a slot, which indexing moves to a leaf that is about three quarters full.
+pub(crate) const WRITE_OVERHEAD_BYTES: usize = RECORD_HEADER_BYTES + size_of::<Slot>() * 4 / 3;
 
 /// After indexing, a larger buffer of unindexed writes is freed instead of reused.
 const MAX_IDLE_SLOT_COUNT: usize = 4096;
@@ -80,9 +80,24 @@ pub(crate) struct Section {
 }
 
 impl Section {
+    /// Returns the number of bytes that it has freed.
     #[inline]
-    pub fn append_write(&mut self, head: KeyHead, kind: Kind, key: &[u8], value: &[u8]) {
+    pub fn append_write(&mut self, head: KeyHead, mut kind: Kind, key: &[u8], value: &[u8]) -> usize {
+        let mut freed_bytes = 0;
+        // Each commit overwrites a few rows that are alone in their sections.
+        let is_replaced = |last: &mut Slot| {
+            last.head == head && head.is_complete() && last.kind.is_present() && self.arena.is_last_record(last.address)
+        };
+        if kind == Kind::Put
+            && let Some(last) = self.unindexed.pop_if(is_replaced)
+        {
+            freed_bytes = WRITE_OVERHEAD_BYTES + key.len() + self.arena.get_record(last.address).1.len();
+            kind = last.kind;
+            self.arena.remove_last_record(last.address);
+        }
         self.unindexed.push(Slot { head, address: self.arena.append_record(key, value), kind });
+        prefetch_unused_bytes::<_, 1>(&self.unindexed);
+        freed_bytes
     }
 
     pub fn is_indexed(&self) -> bool {

@@ -12,13 +12,23 @@ use pandofs_runtime::count;
 
 use crate::{KeyRange, Table};
 
-pub(crate) type TransientRows = Rc<RefCell<BTreeMap<Vec<u8>, Bytes>>>;
+pub(crate) type TransientRows = Rc<RefCell<BTreeMap<Vec<u8>, TransientRow>>>;
+
+pub(crate) struct TransientRow {
+    value: Bytes,
+    is_awaited: bool,
+}
 
 impl Table {
     /// Like [`Table::insert`], for a transient row. Only [`Table::delete_transient`] may change it.
     pub fn insert_transient(&self, key: &[u8], value: Bytes) {
         count!("rows.transient_bytes", value.len());
-        self.transient.borrow_mut().insert(key.to_vec(), value);
+        self.transient.borrow_mut().insert(key.to_vec(), TransientRow { value, is_awaited: true });
+    }
+
+    /// Like [`Table::insert_transient`], for a row that is too small for a checkpoint to wait for its deletion.
+    pub fn insert_small_transient(&self, key: &[u8], value: Bytes) {
+        self.transient.borrow_mut().insert(key.to_vec(), TransientRow { value, is_awaited: false });
     }
 
     /// Deletes a row that is or was transient.
@@ -30,13 +40,13 @@ impl Table {
 
     /// Makes the transient rows of `range` ordinary rows.
     pub fn store_transient_rows(&self, range: &KeyRange) {
-        for (key, value) in self.transient.borrow_mut().extract_if(.., |key, _| range.contains(key)) {
-            count!("rows.transient_bytes_stored", value.len());
+        for (key, TransientRow { value, is_awaited }) in self.transient.borrow_mut().extract_if(.., |key, _| range.contains(key)) {
+            count!("rows.transient_bytes_stored", if is_awaited { value.len() } else { 0 });
             self.insert(key, value);
         }
     }
 
     pub(crate) fn has_transient_rows(&self) -> bool {
-        !self.transient.borrow().is_empty()
+        self.transient.borrow().values().any(|row| row.is_awaited)
     }
 }

@@ -5,7 +5,7 @@
 //! | `F0` | [`ShardState`] |
 //! | `F1` | [`Marks`] |
 //! | `F2` origin, timestamp of the last item, transaction | stream items (see `log`) |
-//! | `F3` transaction | the encoded `Command::Prepare` |
+//! | `F3` transaction | the encoded `Command::Prepare`; stored only if a checkpoint or snapshot precedes the `Resolve` |
 //! | `F4` timestamp, transaction | the shards of a committed transaction; empty in format 1 and 2 |
 //! | `F5` timestamp / 2^30 | [`Volume`] |
 //! | `F6` client, slot | the last request's sequence and reply |

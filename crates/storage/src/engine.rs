@@ -23,7 +23,13 @@ pub trait EngineReader: Send + Sync {
     fn scan(&self, shard: ShardId, range: &KeyRange, visitor: &mut RowVisitor) -> io::Result<()>;
 
     /// Like [`Self::scan`], but it can omit history rows with a timestamp above `through`.
-    fn scan_through(&self, shard: ShardId, range: &KeyRange, _through: u64, visitor: &mut RowVisitor) -> io::Result<()> {
+    fn scan_through(
+        &self,
+        shard: ShardId,
+        range: &KeyRange,
+        _through: u64,
+        visitor: &mut RowVisitor,
+    ) -> io::Result<()> {
         self.scan(shard, range, visitor)
     }
 }

@@ -7,6 +7,7 @@ use bytes::Bytes;
 use pandofs_runtime::SharedRuntime;
 use pandofs_types::ShardId;
 
+use crate::history::get_live_range;
 use crate::scan::collect_rows;
 use crate::sealed::{LowerRows, Sealed};
 use crate::{DiscardedRanges, EngineReader, KeyRange, ScanLimit};
@@ -22,12 +23,12 @@ pub struct TableReader {
 }
 
 impl TableReader {
-    /// Must precede reads of `range` on a thread of low priority. The first reader of a sealed section indexes it, while an event loop
-    /// that needs it waits, so this does that at the normal priority.
-    pub async fn index_range(&self, runtime: &SharedRuntime, range: KeyRange) {
-        if !self.get_lower_rows().is_indexed(&range) {
+    /// Must precede reads on a thread of low priority, which may read only rows with tags below `0x40`. The first reader of a sealed
+    /// section indexes it while an event loop that needs it waits, so this does that at the normal priority.
+    pub async fn index_rows(&self, runtime: &SharedRuntime) {
+        if !self.get_lower_rows().is_indexed(&get_live_range()) {
             let reader = self.clone();
-            runtime.run_blocking(move || reader.get_lower_rows().index_range(&range)).await;
+            runtime.run_blocking(move || reader.get_lower_rows().index_range(&get_live_range())).await;
         }
     }
 

@@ -97,7 +97,9 @@ impl<'a> LowerRows<'a> {
 
     /// See [`EngineReader::scan_through`].
     pub fn visit_rows_through(&self, range: &KeyRange, through: u64, visitor: &mut RowVisitor) -> ControlFlow<()> {
-        let Some((newest, sealed)) = self.sealed.split_last() else { return self.visit_engine(range, through, visitor) };
+        let Some((newest, sealed)) = self.sealed.split_last() else {
+            return self.visit_engine(range, through, visitor);
+        };
         let lower = Self { sealed, ..*self };
         let visit_lower = |visitor: &mut RowVisitor| lower.visit_rows_through(range, through, visitor);
         match newest {

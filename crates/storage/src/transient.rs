@@ -40,7 +40,9 @@ impl Table {
 
     /// Makes the transient rows of `range` ordinary rows.
     pub fn store_transient_rows(&self, range: &KeyRange) {
-        for (key, TransientRow { value, is_awaited }) in self.transient.borrow_mut().extract_if(.., |key, _| range.contains(key)) {
+        for (key, TransientRow { value, is_awaited }) in
+            self.transient.borrow_mut().extract_if(.., |key, _| range.contains(key))
+        {
             count!("rows.transient_bytes_stored", if is_awaited { value.len() } else { 0 });
             self.insert(key, value);
         }

@@ -1,12 +1,16 @@
 use std::io;
 use std::rc::Rc;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::{Arc, Mutex, mpsc};
+use std::thread;
+use std::time::Duration;
 
 use bytes::Bytes;
+use pandofs_runtime::SharedRuntime;
 use pandofs_storage::testing::{TestRuntime, check_against_model};
 use pandofs_storage::{
-    Database, DiscardedRanges, Engine, EngineReader, KeyRange, MemoryEngine, RowVisitor, ScanLimit, Table, TableChanges,
+    Database, DiscardedRanges, Engine, EngineReader, HistoryTags, KeyRange, MemoryEngine, RowVisitor, ScanLimit, Table,
+    TableChanges, WriteId, WriteKind, WriteList,
 };
 use pandofs_types::ShardId;
 
@@ -18,11 +22,15 @@ struct CountingEngine {
     read_row_count: AtomicUsize,
     written_row_count: AtomicUsize,
     snapshot_count: AtomicUsize,
+    /// It runs at the start of the next point read.
+    read_hook: Mutex<Option<Box<dyn FnOnce() + Send>>>,
 }
 
 impl EngineReader for CountingEngine {
     fn get(&self, shard: ShardId, key: &[u8]) -> io::Result<Option<Bytes>> {
         self.read_row_count.fetch_add(1, Ordering::Relaxed);
+        let hook = self.read_hook.lock().unwrap().take();
+        hook.into_iter().for_each(|hook| hook());
         self.inner.get(shard, key)
     }
 
@@ -137,6 +145,45 @@ fn checkpoint_is_retried_after_full_disk() {
 }
 
 #[test]
+fn retry_of_a_checkpoint_copies_no_row_on_the_event_loop() {
+    let (fixture, pass_count) = (Fixture::new(), Arc::new(AtomicUsize::new(0)));
+    fixture.table.set_delta_combiner(|_, value, deltas| Some([value.unwrap(), &deltas.concat()].concat().into()));
+    fixture.table.put("counter", "0");
+    fixture.write_checkpoint().unwrap();
+    fixture.table.install_writes(CountingWrites(pass_count), HistoryTags::default(), &mut WriteId::default());
+    fixture.engine.inner.set_full(true);
+    // Each retry follows a write, and must not deepen the table.
+    for _ in 0..100 {
+        fixture.table.add_delta("counter", "1");
+        let (dirty_bytes, read_count) =
+            (fixture.database.get_dirty_bytes(), fixture.engine.read_row_count.load(Ordering::Relaxed));
+        let checkpoint = fixture.database.write_checkpoint();
+        assert_eq!(fixture.engine.read_row_count.load(Ordering::Relaxed), read_count);
+        fixture.runtime.run_to_completion(checkpoint).unwrap_err();
+        assert_eq!(fixture.database.get_dirty_bytes(), dirty_bytes);
+    }
+    drop(fixture.table.create_reader());
+    assert!(!fixture.database.has_deep_table());
+    fixture.engine.inner.set_full(false);
+    fixture.write_checkpoint().unwrap();
+    assert_eq!(fixture.engine.get(SHARD, b"counter").unwrap().unwrap().len(), 101);
+    assert_eq!(fixture.engine.get(SHARD, b"\x01key").unwrap().unwrap(), "value");
+}
+
+#[test]
+fn overwritten_row_and_small_transient_row_add_no_dirty_bytes() {
+    let fixture = Fixture::new();
+    fixture.table.put("key", [0]);
+    let dirty_bytes = fixture.database.get_dirty_bytes();
+    (1..=100).for_each(|value| fixture.table.put("key", [value]));
+    fixture.table.insert_small_transient(b"intent", "value".into());
+    assert_eq!((fixture.database.get_dirty_bytes(), fixture.database.has_transient_rows()), (dirty_bytes, false));
+    fixture.write_checkpoint().unwrap();
+    assert_eq!(*fixture.engine.get(SHARD, b"key").unwrap().unwrap(), [100]);
+    assert_eq!(fixture.engine.get(SHARD, b"intent").unwrap().unwrap(), "value");
+}
+
+#[test]
 fn hot_rows_are_read_from_engine_once() {
     let fixture = Fixture::new();
     fixture.table.put("present", "value");
@@ -162,6 +209,44 @@ fn unread_deltas_are_folded_by_the_checkpoint() {
     fixture.write_checkpoint().unwrap();
     assert_eq!(fixture.engine.read_row_count.load(Ordering::Relaxed), 1);
     assert_eq!(fixture.table.get(b"counter").unwrap(), "0123");
+}
+
+#[test]
+fn read_of_deltas_does_not_wait_for_the_disk_read_of_another_thread() {
+    let fixture = Fixture::new();
+    fixture.table.set_delta_combiner(|_, value, deltas| Some([value.unwrap(), &deltas.concat()].concat().into()));
+    fixture.table.put("counter", "0");
+    fixture.write_checkpoint().unwrap();
+    fixture.table.add_delta("counter", "1");
+    let (reader, (sender, receiver)) = (fixture.table.create_reader(), mpsc::channel());
+    let _pinned_layer = reader.clone();
+    let read_on_other_thread = move || {
+        thread::spawn(move || sender.send(reader.get(b"counter")));
+        assert_eq!(receiver.recv_timeout(Duration::from_secs(600)).unwrap().unwrap(), "01");
+    };
+    *fixture.engine.read_hook.lock().unwrap() = Some(Box::new(read_on_other_thread));
+    assert_eq!(fixture.table.get(b"counter").unwrap(), "01");
+    assert!(fixture.engine.read_hook.lock().unwrap().is_none());
+}
+
+struct CountingWrites(Arc<AtomicUsize>);
+
+impl WriteList for CountingWrites {
+    fn iter_writes(&self) -> impl Iterator<Item = (&[u8], WriteKind, &[u8])> {
+        self.0.fetch_add(1, Ordering::Relaxed);
+        [(&b"\x01key"[..], WriteKind::Insert, &b"value"[..])].into_iter()
+    }
+}
+
+#[test]
+fn indexed_reader_copies_no_layer() {
+    let (fixture, pass_count) = (Fixture::new(), Arc::new(AtomicUsize::new(0)));
+    fixture.table.install_writes(CountingWrites(pass_count.clone()), HistoryTags::default(), &mut WriteId::default());
+    let (reader, runtime): (_, SharedRuntime) = (fixture.table.create_reader(), fixture.runtime.clone());
+    fixture.runtime.run_to_completion(reader.index_rows(&runtime));
+    pass_count.store(0, Ordering::Relaxed);
+    assert_eq!(reader.get(b"\x01key").unwrap(), "value");
+    assert_eq!(pass_count.load(Ordering::Relaxed), 0);
 }
 
 #[test]

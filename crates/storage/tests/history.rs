@@ -94,6 +94,18 @@ struct Model {
 }
 
 impl Model {
+    fn new(seed: u64, uses_runs: bool) -> Self {
+        let (node, states) = (Node::open(SimulatedDisk::new(0)), vec![Rows::new()]);
+        Self {
+            random: Random(seed),
+            node,
+            states,
+            delayed_deltas: Vec::new(),
+            retention: Retention::default(),
+            uses_runs,
+        }
+    }
+
     fn record_delayed_deltas(&mut self, predicate: impl Fn(&Bytes, u64) -> bool) {
         for (key, delta, id) in self.delayed_deltas.extract_if(.., |(key, _, id)| predicate(key, id.timestamp)) {
             self.node.table.record_history(&key, WriteKind::Delta, &delta, id);
@@ -218,15 +230,7 @@ impl Model {
 #[test]
 fn reads_as_of_retained_timestamps_equal_the_replay() {
     for (seed, uses_runs) in (0..60).map(|seed| (seed, false)).chain((0..30).map(|seed| (seed, true))) {
-        let (node, states) = (Node::open(SimulatedDisk::new(0)), vec![Rows::new()]);
-        let mut model = Model {
-            random: Random(seed),
-            node,
-            states,
-            delayed_deltas: Vec::new(),
-            retention: Retention::default(),
-            uses_runs,
-        };
+        let mut model = Model::new(seed, uses_runs);
         for _ in 0..600 {
             match model.random.generate_below(100) {
                 0 => model.copy_node(),
@@ -250,6 +254,81 @@ fn reads_as_of_retained_timestamps_equal_the_replay() {
         }
         model.check_reads();
     }
+}
+
+/// Each transaction has its own checkpoint, so history files reach their limit, and merges of rows skip many of them.
+#[test]
+fn reads_within_a_long_sliding_window_equal_the_replay() {
+    for seed in 0..8 {
+        let (mut model, window) = (Model::new(seed, seed % 2 == 1), [10, 120][seed as usize / 2 % 2]);
+        let mut max_file_count = 0;
+        for timestamp in 1..=300u64 {
+            model.commit_transaction();
+            let horizon = timestamp.saturating_sub(3);
+            model.record_delayed_deltas(|_, each| each <= horizon);
+            let pins = [20..=20, 150..=151].into_iter().filter(|_| seed >= 4 && timestamp < 280);
+            model.retention = Retention::new(horizon, pins.chain([timestamp.saturating_sub(window)..=u64::MAX]));
+            model.node.table.store_retention(&model.retention);
+            model.node.write_checkpoint();
+            max_file_count = max_file_count.max(model.node.disk.to_shared().list_files().unwrap().len());
+            if timestamp % 50 == 0 {
+                model.node = Node::open(model.node.disk.clone());
+                model.check_reads();
+            }
+        }
+        assert!(
+            max_file_count < 2 * 64 + 16 && (window < 64 || max_file_count > 64),
+            "{max_file_count} files, seed={seed}"
+        );
+    }
+}
+
+/// An import deletes the history of a row, and can record it again with the same id.
+#[test]
+fn deleted_history_stays_deleted_through_merges() {
+    for seed in 0..10 {
+        let (mut random, mut expected, node) = (Random(seed), Rows::new(), Node::open(SimulatedDisk::new(0)));
+        for _ in 0..150 {
+            for _ in 0..random.generate_below(4) {
+                let (key, value) = (random.generate_key(), encode_counter(random.generate_below(1000)));
+                if expected.remove(&key).is_some() {
+                    node.table.delete(&key);
+                    node.table.delete_history(&key);
+                }
+                if random.generate_below(2) == 0 {
+                    node.table.put(&key, &value);
+                    node.table.record_history(&key, WriteKind::Insert, &value, WriteId::default());
+                    expected.insert(key, value);
+                }
+            }
+            node.write_checkpoint();
+            assert_eq!(Rows::from_iter(scan_as_of(&node.table, KeyRange::all(), 0, 100)), expected, "seed={seed}");
+        }
+    }
+}
+
+#[test]
+fn read_as_of_a_timestamp_opens_no_later_history_file() {
+    let node = Node::open(SimulatedDisk::new(0));
+    let disk = node.disk.to_shared();
+    let mut first_names = Vec::new();
+    for timestamp in 1..=10 {
+        node.table.record_history(
+            &[1],
+            WriteKind::Delta,
+            &encode_counter(1),
+            WriteId { timestamp, ..WriteId::default() },
+        );
+        node.write_checkpoint();
+        if timestamp == 3 {
+            first_names = disk.list_files().unwrap();
+        }
+    }
+    for name in disk.list_files().unwrap().iter().filter(|name| !first_names.contains(name)) {
+        node.disk.corrupt_byte(name, 0).unwrap();
+    }
+    assert_eq!(node.table.get_as_of(&[1], 3), Some(encode_counter(3)));
+    assert_eq!(scan_as_of(&node.table, KeyRange::all(), 3, 100), [(vec![1].into(), encode_counter(3))]);
 }
 
 #[test]
@@ -386,6 +465,6 @@ fn sliding_retention_rewrites_each_history_row_rarely() {
     }
     let (written_bytes, row_count) = (file_sizes.values().sum::<u64>(), node.count_history_rows() as u64);
     let counts = format!("{written_bytes} bytes written, {max_stored_bytes} stored in {max_file_count} files");
-    assert!(written_bytes < 130_000_000 && max_stored_bytes < 12_000_000 && max_file_count < 32, "{counts}");
+    assert!(written_bytes < 70_000_000 && max_stored_bytes < 4_000_000 && max_file_count < 80, "{counts}");
     assert!(row_count < 2 * RETAINED_STEP_COUNT * 4 * ROWS_PER_STEP, "{row_count} history rows remain");
 }

@@ -1,21 +1,24 @@
 use std::collections::BTreeMap;
-use std::fs;
 use std::ops::ControlFlow;
 use std::path::{Path, PathBuf};
 use std::rc::Rc;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicI64, Ordering};
 use std::time::{Duration, Instant};
+use std::{fs, io};
 
+use pandofs_runtime::disk::{Disk, DiskUsage, File};
 use pandofs_runtime_host::HostDisk;
+use pandofs_runtime_sim::SimulatedDisk;
 use pandofs_storage::testing::{TestRuntime, check_against_model};
 use pandofs_storage::{
     Database, Engine, EngineReader, HistoryTags, KeyRange, LOG_TAG, LsmEngine, LsmOptions, PreparedRun, ScanLimit,
-    WriteId, WriteKind,
+    Table, WriteId, WriteKind,
 };
 use pandofs_types::ShardId;
 use tempfile::tempdir;
 
-fn open_engine(directory: &Path) -> std::io::Result<LsmEngine> {
+fn open_engine(directory: &Path) -> io::Result<LsmEngine> {
     LsmEngine::open(HostDisk::open(directory)?, &LsmOptions::default())
 }
 
@@ -235,6 +238,124 @@ fn compaction_is_deferred_while_checkpoints_have_installed_runs() {
     runtime.run_to_completion(database.write_checkpoint()).unwrap();
     assert_eq!((list_run_files(directory.path()).len(), database.has_deferred_compaction()), (1, false));
     assert_eq!(database.get_table(ShardId(1)).scan(&KeyRange::all(), ScanLimit::UNLIMITED).len(), 25);
+}
+
+fn open_database_without_threads(disk: Arc<dyn Disk>, runtime: &Rc<TestRuntime>) -> Rc<Database> {
+    let options = LsmOptions { uses_compaction_threads: false, ..LsmOptions::default() };
+    Database::new(runtime.clone(), Arc::new(LsmEngine::open(disk, &options).unwrap()))
+}
+
+fn count_run_files(disk: &dyn Disk) -> usize {
+    disk.list_files().unwrap().iter().filter(|name| name.ends_with(".run")).count()
+}
+
+#[test]
+fn installed_runs_are_merged_once_reads_pay_for_it() {
+    let (disk, runtime) = (SimulatedDisk::new(0).to_shared(), TestRuntime::new());
+    let database = open_database_without_threads(disk.clone(), &runtime);
+    let table = database.get_table(ShardId(1));
+    let build_key = |index: u32| [&[1][..], &index.to_be_bytes()].concat();
+    let install_run = |run_index: u32| {
+        let keys = Vec::from_iter((0..500).map(|index| build_key(index * 1000 + run_index)));
+        let writes = keys.iter().map(|key| (&key[..], WriteKind::Insert, &b"value"[..]));
+        table.install_run(&PreparedRun::build(writes, HistoryTags::default()), WriteId::default());
+        runtime.run_to_completion(database.write_checkpoint()).unwrap();
+        count_run_files(&*disk)
+    };
+    assert_eq!(Vec::from_iter((0..90).map(install_run)), Vec::from_iter((1..64).chain(1..=27)));
+    (0..100_000).for_each(|index| assert_eq!(table.get(&build_key(index * 1000 + 999)), None));
+    assert!(install_run(90) < 3);
+}
+
+#[test]
+fn backlog_of_log_rows_is_not_rewritten() {
+    let (disk, runtime) = (SimulatedDisk::new(0).to_shared(), TestRuntime::new());
+    let database = open_database_without_threads(disk.clone(), &runtime);
+    let append_row = |index: u8| {
+        database.get_table(ShardId(1)).put([LOG_TAG, index], vec![index; 300_000]);
+        runtime.run_to_completion(database.write_checkpoint()).unwrap();
+        count_run_files(&*disk)
+    };
+    assert_eq!(Vec::from_iter((0..66).map(append_row)), Vec::from_iter((1..64).chain(57..60)));
+}
+
+/// Fails one call of `rename_file` or `sync_directory`.
+struct FailingDisk {
+    inner: Arc<dyn Disk>,
+    /// The calls that succeed before it.
+    remaining_count: AtomicI64,
+}
+
+impl FailingDisk {
+    fn check_call(&self) -> io::Result<()> {
+        if self.remaining_count.fetch_sub(1, Ordering::Relaxed) == 0 {
+            Err(io::ErrorKind::StorageFull.into())
+        } else {
+            Ok(())
+        }
+    }
+}
+
+impl Disk for FailingDisk {
+    fn open_file(&self, name: &str) -> io::Result<Arc<dyn File>> {
+        self.inner.open_file(name)
+    }
+
+    fn list_files(&self) -> io::Result<Vec<String>> {
+        self.inner.list_files()
+    }
+
+    fn rename_file(&self, source: &str, target: &str) -> io::Result<()> {
+        self.check_call().and_then(|()| self.inner.rename_file(source, target))
+    }
+
+    fn remove_file(&self, name: &str) -> io::Result<()> {
+        self.inner.remove_file(name)
+    }
+
+    fn sync_directory(&self) -> io::Result<()> {
+        self.check_call().and_then(|()| self.inner.sync_directory())
+    }
+
+    fn get_usage(&self) -> io::Result<DiskUsage> {
+        self.inner.get_usage()
+    }
+}
+
+/// The last failure follows the replacement of the manifest, so recovery sees a checkpoint that has returned an error.
+#[test]
+fn retry_is_right_even_if_the_failed_checkpoint_has_replaced_the_manifest() {
+    for (call_index, is_replaced) in [(0, false), (1, false), (2, true)] {
+        let (storage, runtime) = (SimulatedDisk::new(0), TestRuntime::new());
+        let disk = Arc::new(FailingDisk { inner: storage.to_shared(), remaining_count: AtomicI64::new(-1) });
+        let database = open_database_without_threads(disk.clone(), &runtime);
+        let table = database.get_table(ShardId(1));
+        let list_values = |table: &Table| {
+            Vec::from_iter(table.scan(&KeyRange::all(), ScanLimit::UNLIMITED).into_iter().map(|(_, value)| value))
+        };
+        let list_recovered_values = || {
+            list_values(
+                &open_database_without_threads(storage.create_copy().to_shared(), &runtime).get_table(ShardId(1)),
+            )
+        };
+        table.set_delta_combiner(|_, value, deltas| Some([value.unwrap(), &deltas.concat()].concat().into()));
+        table.put("counter", "0");
+        runtime.run_to_completion(database.write_checkpoint()).unwrap();
+
+        let run = PreparedRun::build([(&b"\x01"[..], WriteKind::Insert, &b"installed"[..])], HistoryTags::default());
+        table.install_run(&run, WriteId::default());
+        table.add_delta("counter", "1");
+        table.insert("key", "inserted");
+        disk.remaining_count.store(call_index, Ordering::Relaxed);
+        runtime.run_to_completion(database.write_checkpoint()).unwrap_err();
+        assert_eq!(list_values(&table), ["installed", "01", "inserted"]);
+        assert_eq!(list_recovered_values(), if is_replaced { &["installed", "01", "inserted"][..] } else { &["0"] });
+
+        table.add_delta("counter", "2");
+        [&b"\x01"[..], b"key"].iter().for_each(|key| table.delete(key));
+        runtime.run_to_completion(database.write_checkpoint()).unwrap();
+        assert_eq!([list_values(&table), list_recovered_values()], [["012"], ["012"]]);
+    }
 }
 
 #[test]

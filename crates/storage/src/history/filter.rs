@@ -190,7 +190,8 @@ impl HistoryFilter {
             return Ok(());
         }
         let writes = self.output[base_index.unwrap_or(0)..=index].iter().rev();
-        let writes = writes.map(|write| Ok((write.kind, self.to_stored_row(write).unpack_value()?.unwrap_or_default())));
+        let writes =
+            writes.map(|write| Ok((write.kind, self.to_stored_row(write).unpack_value()?.unwrap_or_default())));
         let writes = writes.collect::<io::Result<Vec<_>>>()?;
         let key = HistoryKey::decode_stored(&self.buffer[delta.key.clone()]).to_row_key();
         let result = evaluate_writes(&key, writes.into_iter(), || self.combiner, |base| base.into_owned().into());

@@ -176,7 +176,7 @@ pub(super) fn get_next_key(row_key: &[u8]) -> Bytes {
 }
 
 /// The keys of the rows that can have history.
-pub(super) fn get_live_range() -> KeyRange {
+pub(crate) fn get_live_range() -> KeyRange {
     KeyRange::new(&[0][..], &[TAG_OFFSET][..])
 }
 

@@ -14,7 +14,9 @@ mod retention;
 pub(crate) mod statistics;
 
 pub use key::{HistoryKey, HistoryTags, WriteId, WriteKind, get_history_range};
-pub(crate) use key::{TAG_OFFSET, append_stamp, encode_key, encode_prefix, get_stamp, get_stamp_length};
+pub(crate) use key::{
+    TAG_OFFSET, append_stamp, encode_key, encode_prefix, get_live_range, get_stamp, get_stamp_length,
+};
 pub use migration::copy_rows_to_history;
 pub use read::{HistoryPage, RowState};
 pub use retention::{RETENTION_KEY, Retention};

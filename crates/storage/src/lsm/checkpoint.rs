@@ -124,7 +124,11 @@ impl CheckpointWriter<'_> {
             later.add_row(0);
             let newer = Vec::from_iter((!is_last).then_some(&later));
             let older = Vec::from_iter(older_runs.iter().flat_map(|run| &run.summary.history));
-            history = Some((source, RunOptions::new_for_history(options.is_oldest), HistoryFilter::new(retention, combiner, &newer, &older)));
+            history = Some((
+                source,
+                RunOptions::new_for_history(options.is_oldest),
+                HistoryFilter::new(retention, combiner, &newer, &older),
+            ));
         }
         let (source, options, _) = open_source(family);
         let mut writer = FamilyWriter::new(self.directory, (source, options), history);

@@ -74,7 +74,8 @@ impl PreparedRun {
         let mut bytes = Vec::new();
         let get_family = |(head, _): &(KeyHead, &Change)| KeyFamily::new(&[head.get_tag()]);
         for rows in order.chunk_by(|left, right| get_family(left) == get_family(right)) {
-            let mut writer = RunWriter::new(None, RunOptions { is_oldest: false, is_compressed: true, block_bytes: BLOCK_BYTES });
+            let mut writer =
+                RunWriter::new(None, RunOptions { is_oldest: false, is_compressed: true, block_bytes: BLOCK_BYTES });
             let mut deletion_count = 0;
             for writes in rows.chunk_by(|left, right| compare(left, right).is_eq()) {
                 let change = Change { is_new: writes[0].1.is_new, ..*writes[writes.len() - 1].1 };

@@ -41,6 +41,21 @@ impl PrefixHash {
     }
 }
 
+/// What all filters are tested for in one read. The fewer instructions a test takes, the more of their cache misses overlap.
+#[derive(Clone, Copy)]
+pub(crate) struct FilterProbe {
+    hash: PrefixHash,
+    masks: [u64; 4],
+}
+
+impl FilterProbe {
+    #[inline]
+    pub fn new(hash: PrefixHash) -> Self {
+        let masks = hash.get_masks();
+        Self { hash, masks: std::array::from_fn(|index| u64::from(masks[2 * index]) | u64::from(masks[2 * index + 1]) << 32) }
+    }
+}
+
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct Filter(Bytes);
 
@@ -57,11 +72,11 @@ impl Filter {
     }
 
     #[inline]
-    pub fn may_contain(&self, hash: PrefixHash) -> bool {
+    pub fn may_contain(&self, probe: &FilterProbe) -> bool {
         let blocks = self.0.as_chunks::<BLOCK_BYTES>().0;
-        blocks.get(hash.get_block_index(blocks.len())).is_some_and(|block| {
-            let words = block.as_chunks().0.iter().zip(hash.get_masks());
-            words.fold(0, |missing, (word, mask)| missing | mask & !u32::from_le_bytes(*word)) == 0
+        blocks.get(probe.hash.get_block_index(blocks.len())).is_some_and(|block| {
+            let words = block.as_chunks().0.iter().zip(probe.masks);
+            words.fold(0, |missing, (word, mask)| missing | mask & !u64::from_le_bytes(*word)) == 0
         })
     }
 }
@@ -75,8 +90,8 @@ mod tests {
         for shift in [0, 16, 48, 64, 96] {
             let hash = |index: u128| PrefixHash::new(index << shift);
             let filter = Filter::build(&Vec::from_iter((0..20_000).map(|index| hash(2 * index))));
-            assert!((0..20_000).all(|index| filter.may_contain(hash(2 * index))));
-            assert!((0..20_000).filter(|index| filter.may_contain(hash(2 * index + 1))).count() < 200);
+            assert!((0..20_000).all(|index| filter.may_contain(&FilterProbe::new(hash(2 * index)))));
+            assert!((0..20_000).filter(|index| filter.may_contain(&FilterProbe::new(hash(2 * index + 1)))).count() < 200);
         }
     }
 }

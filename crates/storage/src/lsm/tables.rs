@@ -13,7 +13,7 @@ use crate::layer::get_tag_range;
 use crate::lsm::cursor::visit_rows;
 use crate::lsm::directory::RunId;
 use crate::lsm::family::{Family, KeyFamily, LOG_TAG};
-use crate::lsm::filter::PrefixHash;
+use crate::lsm::filter::{FilterProbe, PrefixHash};
 use crate::lsm::history_view::HistoryView;
 use crate::lsm::run::Run;
 use crate::{DiscardedRanges, EngineReader, HistoryKey, KeyHead, KeyRange, RowVisitor};
@@ -68,12 +68,16 @@ pub(crate) fn select_runs<'a>(
 ) -> impl Iterator<Item = &'a Run> {
     let hash = prefix.map(PrefixHash::new);
     let read_cost = hash.map_or(SEEK_COST, |hash| if hash.is_sampled(SAMPLE_INTERVAL) { SAMPLE_INTERVAL } else { 0 });
+    let (probe, mut view_probe) = (hash.map(FilterProbe::new), None);
     runs.filter(move |run| {
         if read_cost > 0 {
             run.read_cost.fetch_add(read_cost, Ordering::Relaxed);
         }
-        let hash = if run.history_view.is_some() { prefix.map(HistoryView::hash_prefix) } else { hash };
-        hash.is_none_or(|hash| run.summary.filter.may_contain(hash))
+        let Some((prefix, probe)) = prefix.zip(probe.as_ref()) else { return true };
+        run.summary.filter.may_contain(match run.history_view {
+            Some(_) => view_probe.get_or_insert_with(|| FilterProbe::new(HistoryView::hash_prefix(prefix))),
+            None => probe,
+        })
     })
 }
 

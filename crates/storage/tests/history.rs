@@ -277,7 +277,7 @@ fn reads_within_a_long_sliding_window_equal_the_replay() {
             }
         }
         assert!(
-            max_file_count < 2 * 64 + 16 && (window < 64 || max_file_count > 64),
+            max_file_count < 2 * (64 + 24) && (window < 64 || max_file_count > 64),
             "{max_file_count} files, seed={seed}"
         );
     }

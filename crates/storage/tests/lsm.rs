@@ -256,15 +256,30 @@ fn installed_runs_are_merged_once_reads_pay_for_it() {
     let table = database.get_table(ShardId(1));
     let build_key = |index: u32| [&[1][..], &index.to_be_bytes()].concat();
     let install_run = |run_index: u32| {
-        let keys = Vec::from_iter((0..500).map(|index| build_key(index * 1000 + run_index)));
+        let keys = Vec::from_iter((0..2000).map(|index| build_key(index * 1000 + run_index)));
         let writes = keys.iter().map(|key| (&key[..], WriteKind::Insert, &b"value"[..]));
         table.install_run(&PreparedRun::build(writes, HistoryTags::default()), WriteId::default());
         runtime.run_to_completion(database.write_checkpoint()).unwrap();
         count_run_files(&*disk)
     };
     assert_eq!(Vec::from_iter((0..90).map(install_run)), Vec::from_iter((1..64).chain(1..=27)));
-    (0..100_000).for_each(|index| assert_eq!(table.get(&build_key(index * 1000 + 999)), None));
+    (0..200_000).for_each(|index| assert_eq!(table.get(&build_key(index * 1000 + 999)), None));
     assert!(install_run(90) < 3);
+}
+
+#[test]
+fn checkpoints_are_merged_early_only_if_reads_pay_for_it() {
+    let (disk, runtime) = (SimulatedDisk::new(0).to_shared(), TestRuntime::new());
+    let database = open_database_without_threads(disk.clone(), &runtime);
+    let table = database.get_table(ShardId(1));
+    let write_run = |run_index: u32| {
+        (0..2000u32).for_each(|index| table.insert((index * 1000 + run_index).to_be_bytes(), "value"));
+        runtime.run_to_completion(database.write_checkpoint()).unwrap();
+        count_run_files(&*disk)
+    };
+    assert_eq!(Vec::from_iter((0..8).map(write_run)), Vec::from_iter(1..=8));
+    (0..200).for_each(|_| drop(table.scan(&KeyRange::all(), ScanLimit::with_row_count(1))));
+    assert_eq!(write_run(8), 1);
 }
 
 #[test]

@@ -52,7 +52,10 @@ impl FilterProbe {
     #[inline]
     pub fn new(hash: PrefixHash) -> Self {
         let masks = hash.get_masks();
-        Self { hash, masks: std::array::from_fn(|index| u64::from(masks[2 * index]) | u64::from(masks[2 * index + 1]) << 32) }
+        Self {
+            hash,
+            masks: std::array::from_fn(|index| u64::from(masks[2 * index]) | u64::from(masks[2 * index + 1]) << 32),
+        }
     }
 }
 
@@ -91,7 +94,9 @@ mod tests {
             let hash = |index: u128| PrefixHash::new(index << shift);
             let filter = Filter::build(&Vec::from_iter((0..20_000).map(|index| hash(2 * index))));
             assert!((0..20_000).all(|index| filter.may_contain(&FilterProbe::new(hash(2 * index)))));
-            assert!((0..20_000).filter(|index| filter.may_contain(&FilterProbe::new(hash(2 * index + 1)))).count() < 200);
+            assert!(
+                (0..20_000).filter(|index| filter.may_contain(&FilterProbe::new(hash(2 * index + 1)))).count() < 200
+            );
         }
     }
 }

@@ -3,7 +3,6 @@
 use std::io;
 use std::slice;
 use std::sync::Arc;
-use std::sync::atomic::Ordering;
 
 use pandofs_types::ShardId;
 
@@ -14,16 +13,11 @@ use crate::lsm::directory::{Directory, RunId};
 use crate::lsm::family::Family;
 use crate::lsm::family_writer::{FamilyRuns, FamilyWriter, RowSource};
 use crate::lsm::history_view::HistoryView;
-use crate::lsm::policy::{Candidates, Selection, select_inputs};
+use crate::lsm::policy::{Candidates, Selection, is_paid_by_reads, select_inputs};
 use crate::lsm::run::Run;
 use crate::lsm::run_writer::RunOptions;
 use crate::lsm::tables::Tables;
 use crate::{DeltaCombiner, KeyRange, Retention, get_history_range};
-
-/// Merging a row takes about as long as this many tests of a filter.
-const ROW_COST: u64 = 16;
-/// Merging this many rows costs less than keeping their files.
-const FREE_ROW_COUNT: u64 = 4096;
 
 struct Inputs {
     family: Family,
@@ -80,13 +74,8 @@ impl Merge {
         self.iter_inputs().flat_map(|inputs| inputs.runs.iter().map(|run| (inputs.family, run.id)))
     }
 
-    /// Whether reads have spent as much on the input files as this merge costs. It saves most of that from then on.
     pub fn is_paid_by_reads(&self) -> bool {
-        let files = self.iter_inputs().flat_map(|inputs| &inputs.runs).filter(|run| run.history_view.is_none());
-        let (row_count, read_cost) = files.fold((0, 0), |(row_count, read_cost), run| {
-            (row_count + run.get_row_count(), read_cost + run.read_cost.load(Ordering::Relaxed))
-        });
-        row_count <= FREE_ROW_COUNT + read_cost / ROW_COST
+        is_paid_by_reads(self.iter_inputs().flat_map(|inputs| &inputs.runs))
     }
 
     pub fn create_writer<'a>(&'a self, directory: &'a Directory) -> io::Result<FamilyWriter<'a, RunSource<'a>>> {

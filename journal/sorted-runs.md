@@ -47,8 +47,6 @@ Building a run took another 1,800 ns, on the leader alone. So runs take the work
 
 - The CPU of history in `bench metadata` was not measured again, so its target of 5% is not shown. In a profile at a third of the size, before stamps, compaction had 1.2%
   of the samples during the measurement, appends 1.4%, and all blocking threads 9%. Much of the earlier 9.9% is probably the setup's checkpoints and compaction.
-- A merge could take a row and its stamp from one cursor, and bypass the filter for a row with a single write.
 - The loop still appends each history row, and those count as dirty bytes. The checkpoint thread could derive them from the row's own write.
 - Compaction does not benefit from runs yet: small installed files are merged as often as checkpoints, and are decompressed first.
-- The retry of a failed checkpoint expands installed runs to rows on the event loop.
 - `BatchRead` probes installed runs on the event loop.

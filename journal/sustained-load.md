@@ -1,6 +1,6 @@
 # The decay under sustained load
 
-**The decay is smaller, and has not ended.** The changes below save 4% of the CPU, and store 32% more.
+**The decay is smaller, and has not ended.** The changes below save 4% of the CPU, and store 32% more. [Later changes](history-expiry.md) have replaced a part of this policy.
 
 ## Problem
 

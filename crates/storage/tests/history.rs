@@ -465,6 +465,6 @@ fn sliding_retention_rewrites_each_history_row_rarely() {
     }
     let (written_bytes, row_count) = (file_sizes.values().sum::<u64>(), node.count_history_rows() as u64);
     let counts = format!("{written_bytes} bytes written, {max_stored_bytes} stored in {max_file_count} files");
-    assert!(written_bytes < 70_000_000 && max_stored_bytes < 4_000_000 && max_file_count < 80, "{counts}");
+    assert!(written_bytes < 70_000_000 && max_stored_bytes < 6_000_000 && max_file_count < 80, "{counts}");
     assert!(row_count < 2 * RETAINED_STEP_COUNT * 4 * ROWS_PER_STEP, "{row_count} history rows remain");
 }

@@ -9,7 +9,7 @@
 //! | token | whether a directory has a keep token | it gains or loses a subdirectory | it can gain its first or lose its last |
 //! | creation | which directories `mkdir` has given one name in one parent | | `mkdir`, a change of access class, and merges that place one there |
 //! | path | an `Unlinked` row, which readers access under the group lock | | every change |
-//! | path change | the `PathChange` and `SearchAccess` rows of a directory | merges that search there | a local move to another parent, or change of who can search it |
+//! | path change | the `PathChange` and `SearchAccess` rows of a directory | merges that search there | a change of who can search it, or a local move to another parent that cannot [pass](crate::passing_moves) |
 //! | barrier change | nothing: no move passes its holder below the directory | a merge that can change who reaches the directory | |
 //! | departure | which directories have left which parent | a local move to another parent | a merge that checks all departures |
 //! | policy | the `Policy` rows of a fileset on one shard | a call in the fileset, on its coordinator | every change |

@@ -11,6 +11,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::application::NodeState;
 use crate::collection::directories::{self, Collection};
+use crate::merge::{check_local_changes, has_many_unchecked_changes};
 use crate::rows::decode_stored;
 use crate::split::{self, SplitMessage};
 
@@ -23,7 +24,7 @@ pub(crate) enum Message {
 
 pub(crate) fn needs_maintenance(state: &NodeState, shard: ShardId) -> bool {
     if shard == ShardId::TOPOLOGY {
-        return directories::has_due_work(state);
+        return directories::has_due_work(state) || has_many_unchecked_changes(state);
     }
     state.get_split_candidate(shard).is_some()
 }
@@ -37,6 +38,9 @@ impl MaintenanceWorker {
     async fn run_due_work(&self, step: &mut JobStep) -> Result<(), JobAborted> {
         let (state, shard) = (&*self.state, self.shard);
         if shard == ShardId::TOPOLOGY {
+            if has_many_unchecked_changes(state) {
+                check_local_changes(state, step).await?;
+            }
             let mut collection = Collection::default();
             for (shard, inodes) in collection.purge_records(state, step).await? {
                 step.send(shard, encode(&Message::PurgeDirectories(inodes)));

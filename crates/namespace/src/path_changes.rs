@@ -145,6 +145,10 @@ impl PathChangeIndex {
         self.departures.len()
     }
 
+    pub fn get_unchecked_count(&self) -> usize {
+        self.unchecked.len()
+    }
+
     pub fn list_unchecked(&self) -> impl Iterator<Item = PathChangeKey> {
         self.unchecked.iter().copied()
     }

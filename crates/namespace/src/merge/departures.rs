@@ -27,6 +27,7 @@ use super::merged_tree::MergedTree;
 use super::topology::Draft;
 use crate::application::NodeState;
 use crate::locks::{DEPARTURE_LOCK, get_barrier_change_lock, get_path_change_lock};
+use crate::passing_moves::lock_paths;
 use crate::path_changes::{CheckState, PathChangeKey, write_path_change};
 use crate::search_access::write_search_access;
 use crate::topology_worker::JobTopology;
@@ -36,31 +37,63 @@ const CHANGES_PER_VISIT_LIMIT: usize = 1024;
 
 #[derive(Default)]
 pub(super) struct Findings {
-    /// Those of directories that can need a restriction.
+    /// Those that can need a restriction.
     pub relocations: Vec<Relocation>,
     /// The directories whose `SearchAccess` row the search has lacked.
     pub missing_accesses: Vec<Inode>,
     compared_count: usize,
 }
 
-/// Stores the changes of the cut. `narrowings` and `accesses` are those of the data shards. An access is that of the cut's operations alone.
+/// What step 0 has found on any shard, beside the [`Draft`].
+#[derive(Default)]
+pub(super) struct ShardFindings {
+    pub narrowings: Vec<PathChange>,
+    /// Each is that of the cut's operations alone.
+    pub accesses: Vec<(Inode, SearchAccess)>,
+    pub file_relocations: Vec<Relocation>,
+}
+
+/// Stores the changes of the cut.
 pub(super) async fn find_relocations(
     state: &NodeState,
     step: &mut JobStep,
     draft: &mut Draft,
-    narrowings: Vec<PathChange>,
-    accesses: Vec<(Inode, SearchAccess)>,
+    ShardFindings { narrowings, accesses, file_relocations }: ShardFindings,
 ) -> Result<Findings, JobAborted> {
     let mut changes = mem::take(&mut draft.races.path_changes);
     changes.extend(narrowings);
-    if changes.is_empty() && accesses.is_empty() && draft.is_empty() && draft.list_relocations().next().is_none() {
+    let has_relocations = draft.list_relocations().chain(&file_relocations).next().is_some();
+    if changes.is_empty() && accesses.is_empty() && draft.is_empty() && !has_relocations {
         return Ok(Findings::default());
     }
-    let (sites, max_inline_count) = (Vec::from_iter(state.list_sites()), state.get_max_inline_regrouping_count());
-    let mut search = Search { draft: mem::take(draft), changes, max_inline_count, ..Search::default() };
-    let (mut cut, mut start_count) = (Some((sites, accesses)), 0);
-    state.passing_moves.wait_for_moves(step).await?;
-    let (findings, writes) = loop {
+    let search = Search { draft: mem::take(draft), changes, file_relocations, ..Search::default() };
+    let findings;
+    (*draft, findings) = run_search(state, step, search, accesses).await?;
+    Ok(findings)
+}
+
+/// Whether a maintenance job should [check the local changes](check_local_changes). The first merge after a partition would otherwise
+/// check all those of the partition.
+pub(crate) fn has_many_unchecked_changes(state: &NodeState) -> bool {
+    let count = state.topology_worker.try_access_copy(|copy| copy.path_changes.get_unchecked_count());
+    count.is_some_and(|count| count > state.get_max_inline_regrouping_count())
+}
+
+/// The search of an empty cut. It finds no race, because the stored changes have been compared with each other.
+pub(crate) async fn check_local_changes(state: &NodeState, step: &mut JobStep) -> Result<(), JobAborted> {
+    probe!("namespace.local_changes_checked_without_merge");
+    run_search(state, step, Search::default(), Vec::new()).await.map(drop)
+}
+
+async fn run_search(
+    state: &NodeState,
+    step: &mut JobStep,
+    mut search: Search,
+    accesses: Vec<(Inode, SearchAccess)>,
+) -> Result<(Draft, Findings), JobAborted> {
+    search.max_inline_count = state.get_max_inline_regrouping_count();
+    let (mut cut, mut start_count) = (Some((Vec::from_iter(state.list_sites()), accesses)), 0);
+    let (draft, findings, writes) = loop {
         let cut = cut.take();
         let continue_search = move |copy: &mut JobTopology| {
             cut.into_iter().for_each(|(sites, accesses)| search.add_cut(sites, accesses));
@@ -77,26 +110,22 @@ pub(super) async fn find_relocations(
         let (locks, needs_thread);
         (search, locks, needs_thread) = match state.topology_worker.run_computation(step, continue_search).await? {
             ControlFlow::Continue(output) => output,
-            ControlFlow::Break((finished_draft, findings, writes)) => {
-                *draft = finished_draft;
-                break (findings, writes);
-            }
+            ControlFlow::Break(output) => break output,
         };
         if needs_thread {
             step.offload_computations()?;
             search.max_inline_count = usize::MAX;
         }
-        step.lock_set(locks).await?;
+        lock_paths(state, step, locks).await?;
         if mem::replace(&mut start_count, search.starts.len()) < start_count {
             probe!("namespace.subtrees_searched");
             count!("merges.subtree_searches");
-            state.passing_moves.wait_for_moves(step).await?;
         }
     };
     probe!("namespace.departures_compared" if findings.compared_count > 0);
     count!("merges.compared_departures", findings.compared_count);
     step.write_all(writes);
-    Ok(findings)
+    Ok((draft, findings))
 }
 
 #[derive(Default)]
@@ -105,6 +134,7 @@ struct Search {
     tree: MergedTree,
     /// Those of the cut, sorted by directory.
     changes: Vec<PathChange>,
+    file_relocations: Vec<Relocation>,
     /// By directory. Only the downward walk needs them.
     descendants: Option<HashMap<Inode, Descendants>>,
     /// For each site, the time through which all `changes` have observed its operations.
@@ -239,6 +269,11 @@ impl Search {
             }
         }
         self.draft = draft;
+        for relocation in self.file_relocations.clone() {
+            relocation.sources.iter().for_each(|&source| self.lock_ancestors(copy, source));
+            // This finds the missing accesses while the job can still lock them.
+            self.is_relocation_exposing(copy, &relocation);
+        }
         for index in 0..self.changes.len() {
             let key = PathChangeKey::new(&self.changes[index]);
             key.former_parent.into_iter().for_each(|parent| self.lock_ancestors(copy, parent));
@@ -430,7 +465,9 @@ impl Search {
             || relocations.iter().any(|relocation| self.is_relocation_exposing(copy, relocation));
         let graph = self.create_graph(copy, if is_relevant { &racing } else { &[] });
         relocations.extend(graph.list_relocations());
-        let relocations = self.select_exposing(copy, relocations);
+        let mut relocations = self.select_exposing(copy, relocations);
+        let file_relocations = mem::take(&mut self.file_relocations).into_iter();
+        relocations.extend(file_relocations.filter(|relocation| self.is_relocation_exposing(copy, relocation)));
         self.write_changes(copy);
         let missing = self.tree.list_missing_accesses().filter(|directory| self.locked.contains(directory));
         let findings =

@@ -3,7 +3,7 @@
 //! | Step | Shards | Work |
 //! |---|---|---|
 //! | 0 | all | find the relocations of their records |
-//! | 1 | topology | adds those of [departures](super::departures), and lists the ancestors of their directories in the merged tree |
+//! | 1 | topology | adds those of [departures](super::departures), drops the harmless ones, and lists the ancestors of the others in the merged tree |
 //! | 2 | homes of those | report their merged ownership, and the [search accesses](crate::search_access) that step 1 has lacked |
 //! | 3 | topology | computes the restrictions |
 //! | 4 | those of restricted inodes | apply them, and mark them for [publication](crate::mutation) |
@@ -21,7 +21,7 @@ use pandofs_storage::ScanLimit;
 use pandofs_store::{JobAborted, JobStep, LockMode, Write, WriteBatch};
 use pandofs_transport::{ShardId, SiteId};
 
-use super::departures::find_relocations;
+use super::departures::{ShardFindings, find_relocations};
 use super::inherited_access::merge_inherited_access;
 use super::message::{Message, Outbox, decode_messages};
 use super::topology::Draft;
@@ -29,6 +29,7 @@ use super::undone_moves::check_undone_moves;
 use crate::application::NodeState;
 use crate::locks::{get_header_lock, get_path_change_lock};
 use crate::mutation::{NameRace, write_raced_names};
+use crate::passing_moves::lock_paths;
 use crate::path_changes::{CheckState, PathChangeKey, write_path_change};
 use crate::rows::{Header, HeaderDelta, RowKey, decode_stored, ranges};
 use crate::search_access::write_search_access;
@@ -176,15 +177,15 @@ impl ExposureCheck {
     pub async fn start(state: &NodeState, step: &mut JobStep, draft: &mut Draft) -> Result<Self, JobAborted> {
         check_undone_moves(state, step, draft).await?;
         let mut check = Self::default();
-        let (mut narrowings, mut accesses) = (Vec::new(), Vec::new());
+        let mut input = ShardFindings::default();
         for (_, message) in decode_messages(mem::take(&mut step.messages)) {
-            check.relocations.extend(message.relocations);
+            input.file_relocations.extend(message.relocations);
             check.ownerships.extend(message.ownerships);
-            narrowings.extend(message.narrowings);
-            accesses.extend(message.search_accesses);
+            input.narrowings.extend(message.narrowings);
+            input.accesses.extend(message.search_accesses);
         }
-        let findings = find_relocations(state, step, draft, narrowings, accesses).await?;
-        check.relocations.extend(findings.relocations);
+        let findings = find_relocations(state, step, draft, input).await?;
+        check.relocations = findings.relocations;
         if check.relocations.is_empty() && findings.missing_accesses.is_empty() {
             return Ok(check);
         }
@@ -238,7 +239,8 @@ impl ExposureCheck {
         let (restrictions, writes) = step.run_computation(compute).await?;
         step.write_all(writes);
         let directories = restrictions.keys().copied().filter(|&inode| is_directory_inode(inode));
-        step.lock_all(directories.map(|directory| (get_path_change_lock(directory), LockMode::Shared))).await?;
+        let locks = directories.map(|directory| (get_path_change_lock(directory), LockMode::Shared));
+        lock_paths(state, step, locks.collect()).await?;
         let mut outbox = Outbox::new(state, ShardId::TOPOLOGY);
         for (inode, restrictions) in restrictions {
             step.yield_if_due().await?;

@@ -38,6 +38,7 @@ use pandofs_runtime::{LocalBoxFuture, count};
 use pandofs_store::{ComputePool, JobAborted, JobStep, JobWorker, RemoteOperations, WriteBatch};
 use pandofs_transport::ShardId;
 
+pub(crate) use self::departures::{check_local_changes, has_many_unchecked_changes};
 pub(crate) use self::undone_moves::encode_report;
 use crate::application::NodeState;
 use crate::collection::directories::Collection;

@@ -20,7 +20,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{CallResult, Mutation};
 use crate::application::NodeState;
-use crate::locks::{DEPARTURE_LOCK, get_directory_lock, get_path_change_lock, get_token_lock};
+use crate::locks::{DEPARTURE_LOCK, get_directory_lock, get_token_lock};
 use crate::pending_moves::find_possible_ancestor;
 use crate::rows::decode_stored;
 use crate::service::Failure;
@@ -52,7 +52,7 @@ impl ExcerptRequest {
 struct ExcerptReply {
     record: Option<DirectoryRecord>,
     horizon: u64,
-    /// Whether the call has the path change lock of its departure, or [needs none](crate::passing_moves).
+    /// Whether the departure of the call [needs no path change lock](crate::passing_moves).
     covers_departure: bool,
 }
 
@@ -134,13 +134,8 @@ pub(super) fn serve_excerpt(
     let topology = topology.filter(|topology| has_space && is_excerpt_sufficient(topology, request, pending));
     let covers_departure =
         topology.as_ref().zip(target_parent).filter(|_| request.is_departure()).is_some_and(|(topology, target)| {
-            pending.try_lock(get_path_change_lock(directory))
-                || state.passing_moves.try_pass(
-                    (topology, &state.get_table(ShardId::TOPOLOGY)),
-                    pending,
-                    directory,
-                    target,
-                )
+            let tree = (&**topology, &state.get_table(ShardId::TOPOLOGY));
+            state.passing_moves.try_add_move(tree, pending, directory, target)
         });
     let record = topology.map(|topology| topology.get_record(directory));
     let reply = record.map(|mut record| {

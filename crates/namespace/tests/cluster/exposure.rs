@@ -21,7 +21,7 @@ use crate::{isolate_sites, merge_sites, start_cluster};
 
 const OWNER_UID: u32 = 1001;
 
-async fn run_script(cluster: &SimulatedCluster, site_index: u16, script: &str) {
+pub async fn run_script(cluster: &SimulatedCluster, site_index: u16, script: &str) {
     let session = Session::open_as(cluster, site_index, OWNER_UID, true);
     for command in script.split_terminator(';') {
         if let ["chmod", path, mode] = Vec::from_iter(command.split_whitespace())[..] {
@@ -34,7 +34,7 @@ async fn run_script(cluster: &SimulatedCluster, site_index: u16, script: &str) {
 }
 
 /// Runs `setup`, and then one of `scripts` at each site. The sites stay partitioned.
-async fn start_race(simulation: &Simulation, setup: &str, scripts: &[&str]) -> Rc<SimulatedCluster> {
+pub async fn start_race(simulation: &Simulation, setup: &str, scripts: &[&str]) -> Rc<SimulatedCluster> {
     let cluster = start_cluster(simulation, 3, 2).await;
     run_script(&cluster, 0, &format!("mkdir public; mkdir open; mkdir private 700; mkdir team 750; {setup}")).await;
     simulation.sleep(Duration::from_secs(3)).await;
@@ -46,14 +46,14 @@ async fn start_race(simulation: &Simulation, setup: &str, scripts: &[&str]) -> R
     cluster
 }
 
-async fn pull_from_all(cluster: &SimulatedCluster, site_index: u16) -> Tree {
+pub async fn pull_from_all(cluster: &SimulatedCluster, site_index: u16) -> Tree {
     let origins = Vec::from_iter(cluster.layout.list_sites().filter(|site| site.0 != site_index));
     cluster.pull_operations(SiteId(site_index), &origins).await;
     read_tree(&Session::open(cluster, site_index)).await
 }
 
 /// `PATH=MODE` for what has another mode than it was created with.
-fn format_restricted_paths(tree: &Tree) -> String {
+pub fn format_restricted_paths(tree: &Tree) -> String {
     let modes = tree.iter().filter(|(path, _)| path.contains('/')).map(|(path, node)| (path, node.attributes.mode));
     let restricted = modes.filter(|(path, mode)| ![0o755, 0o644].contains(mode) && !path.ends_with("private"));
     Vec::from_iter(restricted.map(|(path, mode)| format!("{path}={mode:o}"))).join(" ")

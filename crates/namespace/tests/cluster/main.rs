@@ -11,6 +11,7 @@ mod delegations;
 mod directory_times;
 mod exposure;
 mod exposure_histories;
+mod exposure_search;
 mod histories;
 mod large_records;
 mod large_unions;

@@ -245,6 +245,11 @@ impl JobStep {
         self.leader.transactions.borrow().list_pending_values(self.id)
     }
 
+    /// `access` must not call the other methods that read locks.
+    pub fn access_pending_values<T>(&self, access: impl FnOnce(&mut crate::PendingValues) -> T) -> T {
+        access(&mut crate::PendingValues { transactions: &mut self.leader.transactions.borrow_mut(), id: self.id })
+    }
+
     /// The committed rows, without this job's writes. Read only rows whose lock the job holds, and never write to it.
     pub fn get_table(&self) -> &Table {
         &self.leader.table

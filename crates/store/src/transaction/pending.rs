@@ -42,15 +42,15 @@ impl PendingValues<'_> {
         self.transactions.locks.get_holders(lock).is_some()
     }
 
-    /// Takes `lock` exclusively, unless it is contended.
-    pub fn try_lock(&mut self, lock: LockId) -> bool {
-        self.transactions.try_lock(self.id, Phase::Joined, lock, LockMode::Exclusive) == Some(true)
+    pub fn is_held_by_job(&self, lock: LockId) -> bool {
+        let get_holders = |lock| self.transactions.locks.get_holders(lock).map_or(&[][..], |(_, holders)| holders);
+        get_holders(LockId::JOB).first().is_some_and(|job| get_holders(lock).contains(job))
     }
 
     /// Gives the running job `lock` in shared mode, unless it has it. False if that is contended, or if the job has proposed its `Prepare`.
     pub fn try_lock_for_job(&mut self, lock: LockId) -> bool {
         let Some((_, &[job])) = self.transactions.locks.get_holders(LockId::JOB) else { return false };
-        self.transactions.locks.get_holders(lock).is_some_and(|(_, holders)| holders.contains(&job))
+        self.is_held_by_job(lock)
             || self.transactions.try_lock(job, Phase::Joined, lock, LockMode::Shared) == Some(true)
     }
 

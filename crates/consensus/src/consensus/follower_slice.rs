@@ -4,18 +4,32 @@
 
 use std::time::Duration;
 
+use pandofs_runtime::count;
+
 const MIN_SLICE: Duration = Duration::from_micros(200);
 const MAX_SLICE: Duration = Duration::from_millis(10);
+/// Followers are late once they have had unapplied entries for this long. A new leader must apply those before it serves.
+const MAX_LAG: Duration = Duration::from_millis(200);
+/// Well below a tick.
+const MAX_LATE_SLICE: Duration = Duration::from_millis(50);
+
+/// What a slice has left.
+struct Remainder {
+    next_index: usize,
+    /// `None` if each group has had its call.
+    slice_end: Option<Duration>,
+    /// The start of the first of the consecutive slices that have left entries.
+    lag_start: Duration,
+}
 
 #[derive(Default)]
 pub(super) struct FollowerSlice {
-    /// If the last slice has left a group: its index, and the end of that slice.
-    remainder: Option<(usize, Duration)>,
+    remainder: Option<Remainder>,
 }
 
 impl FollowerSlice {
     /// Calls `apply` for the groups that are due, until the slice ends. A slice that continues an earlier one is as long as the
-    /// time between the two, so followers get half of a saturated event loop.
+    /// time between the two, so followers get half of a saturated event loop. Each group gets one call, unless followers are late.
     pub fn visit_groups(
         &mut self,
         group_count: usize,
@@ -24,16 +38,22 @@ impl FollowerSlice {
         mut apply: impl FnMut(usize),
     ) {
         let start = get_time();
-        let (first_index, previous_end) = self.remainder.take().unwrap_or((0, start));
-        let (end, mut now) = (start + (start - previous_end).clamp(MIN_SLICE, MAX_SLICE), start);
-        for index in (0..group_count).map(|offset| (first_index + offset) % group_count).filter(|&index| is_due(index))
-        {
-            if now >= end {
-                self.remainder = Some((index, now));
+        let Remainder { mut next_index, slice_end, lag_start } =
+            self.remainder.take().unwrap_or(Remainder { next_index: 0, slice_end: None, lag_start: start });
+        let is_late = start - lag_start >= MAX_LAG;
+        count!("raft.late_slices", is_late);
+        let max_length = if is_late { MAX_LATE_SLICE } else { MAX_SLICE };
+        let end = start + (start - slice_end.unwrap_or(start)).clamp(MIN_SLICE, max_length);
+        let (mut now, mut visit_count) = (start, 0);
+        while let Some(offset) = (0..group_count).find(|offset| is_due((next_index + offset) % group_count)) {
+            (next_index, visit_count) = ((next_index + offset) % group_count, visit_count + offset + 1);
+            let is_complete = visit_count > group_count && !is_late;
+            if is_complete || now >= end {
+                self.remainder = Some(Remainder { next_index, slice_end: (!is_complete).then_some(now), lag_start });
                 return;
             }
-            apply(index);
-            now = get_time();
+            apply(next_index);
+            (next_index, now) = (next_index + 1, get_time());
         }
     }
 }
@@ -62,5 +82,23 @@ mod tests {
         assert_eq!(run_turn(3 * MIN_SLICE), [3, 4, 5]);
         assert_eq!(run_turn(MAX_SLICE), [0, 1, 3, 4, 5]);
         assert_eq!(run_turn(MAX_SLICE), [0]);
+    }
+
+    #[test]
+    fn late_followers_get_half_of_long_turns() {
+        // Each turn brings 24 ms of other work, and 20 ms of entries for three groups.
+        let (mut slice, now) = (FollowerSlice::default(), Cell::new(Duration::ZERO));
+        let (entry_counts, mut max_entry_count) = ([0, 0, 0].map(Cell::new), 0);
+        for _ in 0..1000 {
+            now.update(|now| now + Duration::from_millis(24));
+            (0..20).for_each(|entry| entry_counts[entry % 3].update(|count| count + 1));
+            let apply = |index: usize| {
+                entry_counts[index].update(|count| count - 1);
+                now.update(|now| now + Duration::from_millis(1));
+            };
+            slice.visit_groups(3, || now.get(), |index| entry_counts[index].get() > 0, apply);
+            max_entry_count = max_entry_count.max(entry_counts.iter().map(Cell::get).sum());
+        }
+        assert!(max_entry_count < 200, "{max_entry_count} unapplied entries");
     }
 }

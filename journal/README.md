@@ -42,6 +42,7 @@ describe the code as it was when they were written. [The manual](../README.md#do
 - [Inbox frames, staged rows and long turns](inbox-frames.md)
 - [Sorted runs, table readers and shared history](sorted-runs.md)
 - [Overload](overload.md)
+- [A saturated event loop](saturated-loops.md)
 - [Flow control between sites](wan-flow-control.md)
 
 ## File data, history and recovery

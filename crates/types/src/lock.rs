@@ -12,6 +12,8 @@ pub struct LockId(pub u64);
 impl LockId {
     /// Held by a job on each of its shards, so that it starts only after the previous job was resolved there.
     pub const JOB: Self = Self::new(0xF0, 0, 0);
+    /// Held in shared mode on the topology shard for each call that the next job must wait for.
+    pub const PRIORITY: Self = Self::new(0xF2, 0, 0);
     pub const ATTACHMENT_EPOCH: Self = Self::new(0xFD, 0, 0);
 
     /// Locks of different kinds never collide. Kinds from `0xF0` on are reserved for the store.

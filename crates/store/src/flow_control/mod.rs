@@ -5,12 +5,14 @@
 //! | Topology leader | The size of a cut, and the pauses of a catch-up on busy disks | this one |
 //! | Topology leader | The rate of local calls while merges are behind | `backlog` |
 //! | Each shard's leader | Its share of that rate | `admission` |
+//! | Each event loop | The local calls that start in one turn | `start_queue` |
 //! | Each event loop | The time that steps run without yielding | `time_slice` |
 //! | Each event loop | The batches of other sites that are ahead of a local call in the log | `intake` |
 
 pub(crate) mod admission;
 mod backlog;
 pub(crate) mod intake;
+pub(crate) mod start_queue;
 pub(crate) mod time_slice;
 
 use std::time::Duration;

@@ -3,7 +3,7 @@
 //! A transaction that holds locks waits only briefly for another one, and never for a job, which rules out lasting
 //! deadlocks. Otherwise it releases everything, queues for the contended lock, and starts again with that lock held.
 //! That inverts its order of locks. So it waits less for those that the body takes earlier, and loses the resulting deadlocks.
-//! Otherwise the queues of two locks would keep refilling each other.
+//! Otherwise the queues of two locks would keep refilling each other. If jobs keep restarting it, it gets [priority](super::priority).
 //!
 //! It also queues without locks while too many others are joining a remote shard. The queue would otherwise form at that
 //! shard, where locks expire and commits are recovered after fixed times, and an overload would end all progress.
@@ -21,11 +21,11 @@ use serde::de::DeserializeOwned;
 use tokio::sync::Semaphore;
 
 use super::TransactionManager;
-use crate::shard::command::Effects;
+use crate::shard::command::{Effects, TransactionId};
 use crate::shard::leader::Leader;
 use crate::transaction::body::{Access, Branch, Query};
-use crate::transaction::orphans::Coordinator;
 use crate::transaction::participant::{LockWait, ParticipantReply, ParticipantRequest};
+use crate::transaction::priority::Priority;
 use crate::{Interrupt, RequestId, Shards, StoreError, Transaction};
 
 const TRANSACTION_TIMEOUT: Duration = Duration::from_secs(3);
@@ -60,7 +60,8 @@ impl JoinWindows {
 
 /// What the next attempt waits for, before it takes any other lock.
 enum Contention {
-    Lock(ShardId, Access),
+    /// With the job that has held or awaited the lock, if any.
+    Lock(ShardId, Access, Option<TransactionId>),
     JoinWindow(ShardId),
 }
 
@@ -93,17 +94,27 @@ impl TransactionManager {
         if leader.streams.directive.borrow().is_refused {
             return Err(StoreError::SiteRefused);
         }
-        leader.admission.wait_for_turn(&*leader.runtime).await;
+        let running = self.running_requests.start_request(&leader, request, TRANSACTION_TIMEOUT).await;
+        let running = running.ok_or(StoreError::OutcomeUnknown)?;
+        // The first transaction of a repeated request has queued, and has normally left a reply.
+        if !running.is_repetition {
+            leader.admission.wait_for_turn(&*leader.runtime).await;
+            self.start_queue.wait_for_turn().await;
+        }
         self.shards.consensus.wait_for_capacity().await;
         let start = leader.runtime.get_monotonic_time();
         let get_elapsed_time = || leader.runtime.get_monotonic_time() - start;
         let (mut contention, mut has_queued, mut is_outcome_unknown) = (None, false, false);
-        let mut wait_micros = BRIEF_WAIT_MICROS;
-        while leader.check_active().is_ok() && get_elapsed_time() < TRANSACTION_TIMEOUT {
+        let (mut wait_micros, mut priority) = (BRIEF_WAIT_MICROS, Priority::new(self));
+        let is_expired = || {
+            let time = get_elapsed_time();
+            time >= TRANSACTION_TIMEOUT && start + time >= running.get_last_arrival() + TRANSACTION_TIMEOUT
+        };
+        while leader.check_active().is_ok() && !is_expired() {
             let mut transaction = self.begin_transaction(&leader);
             has_queued |= matches!(contention, Some(Contention::JoinWindow(_)));
             transaction.may_exceed_windows = has_queued || contention.is_some();
-            match transaction.execute(request, contention.take(), wait_micros, &mut body).await {
+            match transaction.execute(request, contention.take(), wait_micros, &mut priority, &mut body).await {
                 Ok(value) => {
                     count!("calls");
                     count!("calls.time_us", time: get_elapsed_time());
@@ -112,6 +123,11 @@ impl TransactionManager {
                 }
                 Err(Failure::Contended(cause)) => {
                     count!("calls.restarts");
+                    drop(transaction);
+                    if let Contention::Lock(_, _, job) = cause {
+                        count!("calls.restarts_by_job", job.is_some());
+                        Box::pin(priority.record_restart(leader.shard, job)).await;
+                    }
                     contention = Some(cause);
                     wait_micros = MAX_BRIEF_WAIT_MICROS.min(2 * wait_micros);
                 }
@@ -122,6 +138,7 @@ impl TransactionManager {
                 Err(failure) => {
                     is_outcome_unknown |= matches!(failure, Failure::Error(StoreError::OutcomeUnknown));
                     drop(transaction);
+                    priority.release();
                     leader.runtime.sleep_with_jitter(RETRY_DELAY).await;
                 }
             }
@@ -151,10 +168,11 @@ impl Transaction<'_> {
         request: RequestId,
         contention: Option<Contention>,
         wait_micros: u64,
+        priority: &mut Priority<'_>,
         body: &mut impl FnMut(&mut Transaction) -> Result<T, Interrupt>,
     ) -> Result<T, Failure> {
         let queued_lock = match &contention {
-            Some(Contention::Lock(shard, access)) => Some((*shard, access.lock)),
+            Some(Contention::Lock(shard, access, _)) => Some((*shard, access.lock)),
             _ => None,
         };
         if let Some(contention) = contention {
@@ -187,6 +205,7 @@ impl Transaction<'_> {
             match result {
                 Ok(value) if self.is_discarded => return Ok(value),
                 Ok(value) if is_complete => {
+                    priority.release();
                     self.record_reply(request, encode(&value));
                     self.commit().await?;
                     return Ok(value);
@@ -205,7 +224,7 @@ impl Transaction<'_> {
 
     async fn wait_for_turn(&mut self, contention: Contention) -> Result<(), Failure> {
         match contention {
-            Contention::Lock(shard, access) => {
+            Contention::Lock(shard, access, _) => {
                 self.get_branch(shard).missing.push(Access { query: Query::Lock, ..access });
                 self.fetch_missing(QUEUED_WAIT).await
             }
@@ -242,9 +261,8 @@ impl Transaction<'_> {
     }
 
     async fn fetch_missing(&mut self, wait: LockWait) -> Result<(), Failure> {
-        let (manager, id, shard) = (self.manager, self.id, self.coordinator.shard);
-        let coordinator =
-            manager.shards.consensus.get_leader_index(shard).map(|node_index| Coordinator { shard, node_index });
+        let (manager, id) = (self.manager, self.id);
+        let coordinator = manager.find_coordinator(self.coordinator.shard);
         let fetch = async |branch: &mut Branch| {
             let (accesses, _join_permit) = (std::mem::take(&mut branch.missing), branch.join_permit.take());
             let request =
@@ -256,7 +274,10 @@ impl Transaction<'_> {
                     Ok(())
                 }
                 Ok(ParticipantReply::Contended(index)) => {
-                    Err(Failure::Contended(Contention::Lock(branch.shard, accesses[index].clone())))
+                    Err(Failure::Contended(Contention::Lock(branch.shard, accesses[index].clone(), None)))
+                }
+                Ok(ParticipantReply::BlockedByJob(index, job)) => {
+                    Err(Failure::Contended(Contention::Lock(branch.shard, accesses[index].clone(), Some(job))))
                 }
                 Err(StoreError::Aborted) => Err(Failure::NoLeader),
                 _ => Err(StoreError::Aborted.into()),

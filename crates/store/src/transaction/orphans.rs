@@ -24,6 +24,10 @@ pub(crate) struct Coordinator {
 }
 
 impl TransactionManager {
+    pub(super) fn find_coordinator(&self, shard: ShardId) -> Option<Coordinator> {
+        self.shards.consensus.get_leader_index(shard).map(|node_index| Coordinator { shard, node_index })
+    }
+
     pub(super) fn check_coordinators(self: &Rc<Self>, leader: &Rc<Leader>, now: Duration) {
         let coordinators: BTreeSet<_> = (leader.transactions.borrow().participants.values())
             .filter(|participant| participant.phase == Phase::Joined && participant.last_activity + IDLE_TIME < now)

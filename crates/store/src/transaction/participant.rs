@@ -13,7 +13,7 @@ use crate::shard::leader::Leader;
 use crate::transaction::body::{Access, QueryResult};
 use crate::transaction::orphans::Coordinator;
 use crate::transaction::table::{Phase, Token};
-use crate::{Application, PendingValues, StoreError};
+use crate::{Application, PendingValues, Shards, StoreError};
 
 /// How long a participant's answer may take, beyond any wait for a lock.
 const CALL_TIMEOUT: Duration = Duration::from_secs(1);
@@ -68,6 +68,8 @@ pub(crate) enum ParticipantReply {
     Absent,
     /// The transaction has ended on all its shards, and this one has deleted any record of its outcome.
     Trimmed,
+    /// Like `Contended`, with the job that holds or awaits the lock. From protocol version 5 on.
+    BlockedByJob(usize, TransactionId),
 }
 
 impl TransactionManager {
@@ -107,7 +109,7 @@ impl TransactionManager {
     ) -> Result<ParticipantReply, StoreError> {
         let result = match request {
             ParticipantRequest::Acquire { id, token, coordinator, accesses, wait } => {
-                acquire(leader, self.shards.get_application(), id, token, coordinator, accesses, wait).await
+                acquire(leader, &self.shards, id, token, coordinator, accesses, wait).await
             }
             ParticipantRequest::Prepare { proposal, token, effects } => {
                 prepare(leader, self.shards.get_application(), proposal, token, effects).await
@@ -164,7 +166,7 @@ impl TransactionManager {
 
 async fn acquire(
     leader: &Leader,
-    application: &dyn Application,
+    shards: &Shards,
     id: TransactionId,
     token: Option<Token>,
     coordinator: Option<Coordinator>,
@@ -174,24 +176,25 @@ async fn acquire(
     let token = leader.join(id, token)?;
     leader.transactions.borrow_mut().participants.entry(id).and_modify(|joined| joined.coordinator = coordinator);
     for (index, &Access { lock, mode, .. }) in accesses.iter().enumerate() {
-        let is_blocked_by_job = || {
-            let transactions = leader.transactions.borrow();
-            transactions.job.is_some_and(|job| transactions.locks.is_held_or_awaited_by(lock, job))
-        };
-        let is_free = leader.try_lock(id, lock, mode)?;
-        if !is_free && wait.may_wait_for_job && is_blocked_by_job() {
+        if leader.try_lock(id, lock, mode)? {
+            continue;
+        }
+        let job = leader.transactions.borrow().find_blocking_job(lock);
+        if wait.may_wait_for_job && job.is_some() {
             leader.admission.record_blocked_call();
         }
-        let is_locked = is_free
-            || (wait.may_wait_for_job || !is_blocked_by_job())
-                && leader.runtime.run_with_timeout(wait.timeout, leader.wait_for_lock(id, lock, mode)).await
-                    == Ok(Ok(()));
+        let is_locked = (wait.may_wait_for_job || job.is_none())
+            && leader.runtime.run_with_timeout(wait.timeout, leader.wait_for_lock(id, lock, mode)).await == Ok(Ok(()));
         if !is_locked {
             probe!("store.lock_contended");
             leader.transactions.borrow_mut().abandon(id);
-            return Ok(ParticipantReply::Contended(index));
+            return Ok(match job.filter(|_| shards.router.network.get_protocol_gate().is_open()) {
+                Some(job) => ParticipantReply::BlockedByJob(index, job),
+                None => ParticipantReply::Contended(index),
+            });
         }
     }
+    let application = shards.get_application();
     let mut pending = PendingValues { transactions: &mut leader.transactions.borrow_mut(), id };
     let results =
         accesses.iter().map(|access| access.query.evaluate(&leader.table, application, &mut pending)).collect();

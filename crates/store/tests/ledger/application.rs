@@ -1,6 +1,6 @@
 //! A replicated ledger: counters that transactions change by deltas, and that every site sums up.
 
-use std::cell::Cell;
+use std::cell::{Cell, RefCell};
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -128,6 +128,10 @@ pub struct StepFaults {
     pub work_seconds: Cell<u32>,
     /// Step 0 writes this many bytes of [`PADDING`], and sends as many to the next shard.
     pub output_bytes: Cell<usize>,
+    /// Step 0 first locks those of these counters that are on its shard.
+    pub locked_counters: RefCell<Vec<Counter>>,
+    /// The locks that steps have taken for `locked_counters`.
+    pub lock_count: Cell<usize>,
     pub merged_padding_count: Cell<u64>,
 }
 
@@ -202,6 +206,13 @@ impl JobWorker for Worker {
             let StepFaults { abort_count, delay, delayed_count, work_seconds, output_bytes, .. } = &*self.faults;
             if abort_count.replace(abort_count.get().saturating_sub(1)) > 0 {
                 return Err(JobAborted);
+            }
+            let locked_counters = self.faults.locked_counters.borrow().clone();
+            for counter in locked_counters.into_iter().filter(|counter| counter.get_shard() == self.shard) {
+                if step.index == 0 {
+                    step.lock(counter.get_lock(), LockMode::Exclusive).await?;
+                    self.faults.lock_count.update(|count| count + 1);
+                }
             }
             if !delay.get().is_zero() {
                 delayed_count.update(|count| count + 1);

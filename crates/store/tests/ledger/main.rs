@@ -2,6 +2,7 @@
 
 mod application;
 mod cluster;
+mod fairness;
 mod merge_steps;
 mod overload;
 mod partial_commits;

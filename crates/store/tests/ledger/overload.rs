@@ -13,17 +13,17 @@ use crate::{Client, SECOND, SITES};
 
 /// With this pause between calls, [`FLOOD`] clients offer about three times what a site can merge from each peer.
 const CALL_INTERVAL: Duration = Duration::from_millis(20);
-const FLOOD: usize = 16;
+pub const FLOOD: usize = 16;
 /// Calls that are not delayed are faster than this.
 const NORMAL_LATENCY: Duration = Duration::from_millis(15);
 
-fn create_clients(cluster: &Cluster, sites: &[SiteId], count: usize) -> Vec<Client> {
+pub fn create_clients(cluster: &Cluster, sites: &[SiteId], count: usize) -> Vec<Client> {
     let list_indexes = |&site: &SiteId| (0..count).map(move |index| (site, (site.to_index() * FLOOD + index) as u8));
     sites.iter().flat_map(list_indexes).map(|(site, index)| Client::create_at(cluster, index, site)).collect()
 }
 
 /// Returns the greatest latency.
-async fn run_load<'a>(
+pub async fn run_load<'a>(
     simulation: &Simulation,
     clients: impl IntoIterator<Item = &'a Client>,
     duration: Duration,

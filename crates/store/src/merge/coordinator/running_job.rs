@@ -65,6 +65,7 @@ impl Coordinator {
         shards: Vec<ShardId>,
         mut state: MergeState,
     ) -> Result<RunningJob, StoreError> {
+        self.leader.wait_for_priority_calls().await;
         let (id, epoch) = (self.merges.transactions.generate_id(), self.poller.start_epoch());
         let after = self.merges.shards.load_merge_state().merged;
         // This registration ties the commit to the term in which the merged vector was read.

@@ -60,10 +60,17 @@ impl ShardRouter {
             let is_silent =
                 probe.last_reply.is_none_or(|(sender, time)| sender != node || now >= time + SILENCE_TIMEOUT);
             if is_silent && now >= probe.sent_at + PROBE_INTERVAL {
-                self.check_route(shard, node);
                 self.update_probe(node.site, shard, |probe| probe.sent_at = now);
-                let others = self.list_replicas(node.site, shard).into_iter().filter(|&replica| replica != node);
-                others.for_each(|replica| self.runtime.spawn(self.clone().probe_replica(shard, replica, now)));
+                let has_answered_probe =
+                    probe.last_reply.is_some_and(|(sender, time)| sender == node && time >= probe.sent_at);
+                if !is_remote {
+                    self.runtime.spawn(self.clone().probe_leader(shard, node));
+                }
+                if is_remote || !has_answered_probe {
+                    self.check_route(shard, node);
+                    let others = self.list_replicas(node.site, shard).into_iter().filter(|&replica| replica != node);
+                    others.for_each(|replica| self.runtime.spawn(self.clone().probe_replica(shard, replica, now)));
+                }
             }
             self.runtime.sleep(PROBE_INTERVAL / 2).await;
         }
@@ -73,15 +80,27 @@ impl ShardRouter {
         self.update_probe(node.site, shard, |probe| probe.last_reply = Some((node, self.runtime.get_monotonic_time())));
     }
 
+    /// A caller with few calls to `shard` has no other reply that tells a slow leader from a silent one.
+    async fn probe_leader(self: Rc<Self>, shard: ShardId, node: NodeId) {
+        if self.confirm_leader(shard, node).await {
+            self.record_reply(shard, node);
+        }
+    }
+
     async fn probe_replica(self: Rc<Self>, shard: ShardId, replica: NodeId, now: Duration) {
+        if self.confirm_leader(shard, replica).await {
+            self.update_probe(replica.site, shard, |probe| probe.leader = Some((replica, now)));
+        }
+    }
+
+    /// Whether `replica` answers as the leader of `shard`.
+    async fn confirm_leader(&self, shard: ShardId, replica: NodeId) -> bool {
         let payload = encode(&Envelope::new(shard, 0, ()));
         let forwarder = self.forwarding.find_forwarder(replica, Service::Leadership);
         let destination = self.layout.get_shard_address(replica, shard);
         let reply = self.call_through(forwarder, destination, Service::Leadership, payload, PROBE_TIMEOUT);
-        let Ok(reply) = reply.await else { return };
-        if decode::<Envelope<Result<(), RouteError>>>(&reply).is_ok_and(|envelope| envelope.body.is_ok()) {
-            self.update_probe(replica.site, shard, |probe| probe.leader = Some((replica, now)));
-        }
+        let Ok(reply) = reply.await else { return false };
+        decode::<Envelope<Result<(), RouteError>>>(&reply).is_ok_and(|envelope| envelope.body.is_ok())
     }
 
     fn update_probe<T>(&self, site: SiteId, shard: ShardId, update: impl FnOnce(&mut Probe) -> T) -> T {

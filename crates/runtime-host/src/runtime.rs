@@ -3,7 +3,7 @@
 use std::any::Any;
 use std::panic::{AssertUnwindSafe, resume_unwind};
 use std::pin::pin;
-use std::rc::Rc;
+use std::rc::{Rc, Weak};
 use std::sync::LazyLock;
 use std::time::{Duration, Instant, SystemTime};
 
@@ -47,7 +47,8 @@ static COMPUTATION_POOL: LazyLock<tokio::runtime::Runtime> = LazyLock::new(|| {
 
 struct HostRuntime {
     start: Instant,
-    log_writer: LogWriter,
+    /// Weak, because a reference cycle can keep this runtime beyond the end of its event loop.
+    log_writer: Weak<LogWriter>,
     panic_sender: mpsc::Sender<Box<dyn Any + Send>>,
 }
 
@@ -59,6 +60,7 @@ pub fn run_on_runtime<T>(main: impl AsyncFnOnce(SharedRuntime) -> T) -> T {
 
 /// Like [`run_on_runtime`], with up to `blocking_thread_limit` threads for blocking work.
 pub fn run_with_thread_limit<T>(blocking_thread_limit: usize, main: impl AsyncFnOnce(SharedRuntime) -> T) -> T {
+    let log_writer = Rc::new(LogWriter::default());
     let event_loop = Builder::new_current_thread()
         .enable_all()
         .max_blocking_threads(blocking_thread_limit)
@@ -71,7 +73,7 @@ pub fn run_with_thread_limit<T>(blocking_thread_limit: usize, main: impl AsyncFn
         .build_local(LocalOptions::default())
         .expect("the process has file descriptors for an event loop");
     let (panic_sender, mut panic_receiver) = mpsc::channel(1);
-    let runtime = Rc::new(HostRuntime { start: Instant::now(), log_writer: LogWriter::default(), panic_sender });
+    let runtime = Rc::new(HostRuntime { start: Instant::now(), log_writer: Rc::downgrade(&log_writer), panic_sender });
     event_loop.block_on(async {
         match select(pin!(main(runtime.clone())), pin!(panic_receiver.recv())).await {
             Either::Left((output, _)) => output,
@@ -135,7 +137,7 @@ impl Runtime for HostRuntime {
     }
 
     fn spawn_log_write(&self, job: Box<dyn FnOnce() + Send>) {
-        self.log_writer.spawn_write(job);
+        self.log_writer.upgrade().inspect(|writer| writer.spawn_write(job));
     }
 
     fn spawn_background(&self, job: Box<dyn FnOnce() + Send>) {

@@ -58,3 +58,16 @@ fn disk_is_used_from_blocking_jobs() {
     };
     run_on_runtime(async |runtime| runtime.run_blocking(job).await).unwrap();
 }
+
+#[test]
+fn an_event_loop_waits_for_its_log_write_even_if_its_runtime_is_leaked() {
+    let (sender, receiver) = std::sync::mpsc::channel();
+    run_on_runtime(async |runtime| {
+        runtime.spawn_log_write(Box::new(move || {
+            std::thread::sleep(Duration::from_millis(50));
+            sender.send(()).unwrap();
+        }));
+        std::mem::forget(runtime);
+    });
+    assert_eq!(receiver.try_recv(), Ok(()));
+}

@@ -54,6 +54,11 @@ So cycles save 9% or 13% of the CPU, and add about 5 or 10 ms to the median. The
 
 On one site of a busy machine, a prototype with 25 µs took a call from 1.7 to 0.9 socket writes, from 0.43 to 0.16 Raft packets, and from 0.30 to 0.10 log writes (one run).
 
+## The client's copies
+
+The client spent 12% of its time in `memmove`. The future of a call had 15 KB, because each wrapper held the one below twice, and each `async` function
+above it copied it again. It is now boxed once, at the connection. The gain was not timed.
+
 ## What stands in the way
 
 - At 5,000 calls a second, a loop has about five pending calls, as with 16 waiting callers. It has no cycles then, and an operation still costs 667 µs.

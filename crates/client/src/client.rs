@@ -190,3 +190,19 @@ impl Client {
         call
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn get_future_size<F: Future>(_: impl FnOnce(&'static Client, Call) -> F) -> usize {
+        size_of::<F>()
+    }
+
+    /// Each function that awaits the future copies it.
+    #[test]
+    fn the_future_of_a_call_is_small() {
+        let byte_count = get_future_size(Client::send_call);
+        assert!(byte_count <= 4096, "{byte_count} bytes");
+    }
+}

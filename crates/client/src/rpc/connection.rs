@@ -4,6 +4,7 @@
 //! tells whether any attempt can have been executed.
 
 use std::cell::{Cell, OnceCell, RefCell};
+use std::pin::pin;
 use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
@@ -12,7 +13,7 @@ use pandofs_protocol::cache::LeasedValue;
 use pandofs_protocol::{
     Call, HandleTicket, HolderId, Redirect, Reply, Request, Response, ShardMap, is_directory_inode,
 };
-use pandofs_runtime::{SharedRuntime, probe};
+use pandofs_runtime::{LocalBoxFuture, SharedRuntime, probe};
 use pandofs_transport::{
     DEFAULT_CALL_TIMEOUT, OutageDetector, REPLICA_COUNT, RouteError, Service, ShardId, ShardRouter, SiteId, Target,
 };
@@ -167,7 +168,13 @@ impl Connection {
     }
 
     /// After [`Error::OutcomeUnknown`], `call` can be sent again to learn its outcome.
-    pub async fn send_call(&self, call: &mut PendingCall) -> Result<Reply, Error> {
+    ///
+    /// The future is boxed, because each `async` function above it would otherwise copy its kilobytes, some of them twice.
+    pub fn send_call<'a>(&'a self, call: &'a mut PendingCall) -> LocalBoxFuture<'a, Result<Reply, Error>> {
+        Box::pin(self.run_call(call))
+    }
+
+    async fn run_call(&self, call: &mut PendingCall) -> Result<Reply, Error> {
         let result = match self.wait_for_holder(call).await {
             Err(error) if self.may_have_successor(call, error) => Box::pin(self.follow_successors(call, error)).await,
             result => result,
@@ -298,8 +305,11 @@ impl Connection {
             }
             let target = Target::Shard { shard, kind: classify_call(&call.request.call) };
             let deadline = start + self.get_call_timeout().min(call.max_timeout);
-            let attempts = async { self.send_to_shard(call, shard, deadline).await.transpose() };
-            match self.outage_detector.run_call(target, attempts, || self.wait_for_leader(shard)).await.transpose()? {
+            let response = {
+                let attempts = pin!(async { self.send_to_shard(call, shard, deadline).await.transpose() });
+                self.outage_detector.run_call(target, attempts, || self.wait_for_leader(shard)).await
+            };
+            match response.transpose()? {
                 Some(Response::Leased(result, values)) => {
                     match read {
                         Some((cache, read)) => {

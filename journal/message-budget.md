@@ -47,6 +47,11 @@ all segments. Over loopback it saves no measurable CPU, and it was not measured 
 Each call that took 100 ms made its router probe both followers, and ping the leader through them. Past saturation, such requests rose from
 0.05 to 0.7 per call. A router now probes only a leader that has answered nothing for 200 ms. In the next run they stayed below 0.05.
 
+That rule fails in a large site, where a client has only a few calls a second to each shard. On five sites of 40 machines at 30,000 calls a second, one saturated node
+made calls of all shards overdue. Its site then received 26,000 to 57,000 requests a second beside calls, logs and merges, against about 3,000 otherwise. They went
+evenly to the data nodes, which fits probes of followers, but they had no counter of their own; `requests.routing` is that counter now. A router now first asks the leader
+itself, and asks the followers only if it has not answered after 100 ms. That costs a broken link 100 ms more. The change was tested only in the simulator.
+
 ## Leaders follow speed
 
 With one shard per node, a move gives its target two leaderships. So it helps only if the target is over twice as fast, or the shards are

@@ -2,9 +2,10 @@
 
 use std::fmt;
 
-use bytes::Bytes;
 use pandofs_types::SiteId;
 use serde::{Deserialize, Serialize};
+
+use crate::Name;
 
 /// An inode number. It is equal at all sites and is never reused.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -20,9 +21,6 @@ impl fmt::Display for Inode {
         self.0.fmt(formatter)
     }
 }
-
-/// One path component. Names are never normalized.
-pub type Name = Bytes;
 
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Location {

@@ -168,7 +168,7 @@ impl AdminClient {
             }
             next_cursor = page.next_cursor;
         }
-        Ok(name.clone())
+        Ok(name.to_bytes())
     }
 
     /// `None` if this site holds all data of the regular file `name` in `parent`.

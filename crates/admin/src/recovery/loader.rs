@@ -33,7 +33,7 @@ pub(super) async fn load_history(
     loader.load_records(origins, |_, _| true, |origins| select_touches(Vec::new(), Vec::new(), origins)).await?;
     loader.load_inodes(inodes.into_iter().collect()).await?;
     let paths = loader.history.list_paths(loader.history.list_files());
-    let names = BTreeSet::from_iter(paths.iter().filter_map(|path| Some(path.components.last()?.name.clone())));
+    let names = BTreeSet::from_iter(paths.iter().filter_map(|path| Some(path.components.last()?.name.to_bytes())));
     loader
         .load_records(&Vec::from_iter(names), |_, _| true, |names| select_touches(names, Vec::new(), Vec::new()))
         .await?;

@@ -145,7 +145,7 @@ impl AdminClient {
         let mut ancestors = Vec::new();
         'levels: while directory.attributes.inode != Inode::ROOT {
             for (Location { parent, name }, _) in self.list_placements(directory.attributes.inode).await? {
-                if let Some(parents) = find_ancestors(parent, &[name], &directory).await? {
+                if let Some(parents) = find_ancestors(parent, &[name.into()], &directory).await? {
                     directory = parents[0];
                     ancestors.push(directory);
                     continue 'levels;

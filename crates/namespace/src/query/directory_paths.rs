@@ -28,7 +28,7 @@ impl PathResolver<'_> {
         while directory != Inode::ROOT {
             let Location { parent, name } = self.get_location(directory)?;
             let members = self.topology.get_union(directory).map(|union| union.members.clone()).unwrap_or_default();
-            components.push(PathComponent { inode: self.topology.get_handle(directory), members, name });
+            components.push(PathComponent { inode: self.topology.get_handle(directory), members, name: name.into() });
             directory = parent;
         }
         components.reverse();

@@ -78,13 +78,14 @@ impl NamespaceService {
                 let (mut range, next) = if has_displaced { (displaced, Some(touched)) } else { (touched, None) };
                 range.start = range.start.max(cursor.clone());
                 let RowPage { rows, rest } = self.scan_rows(shard, range).await?;
-                let (names, inodes) = (HashSet::from_iter(&*names), HashSet::from_iter(&*inodes));
+                let (names, inodes) =
+                    (HashSet::from_iter(names.iter().map(|name| &name[..])), HashSet::from_iter(&*inodes));
                 for (key, value) in &rows {
                     let Some((origin, touches)) = decode_touches(key, value) else { continue };
                     let is_selected = |touch: &Touch| {
                         user.is_root() && origins.contains(&origin)
                             || inodes.contains(&touch.inode)
-                            || touch.location.as_ref().is_some_and(|location| names.contains(&location.name))
+                            || touch.location.as_ref().is_some_and(|location| names.contains(&location.name[..]))
                     };
                     let touches = touches.into_iter().filter(is_selected);
                     reader.records.extend(touches.map(|touch| HistoryRecord::Touch(origin, touch)));

@@ -270,7 +270,7 @@ pub(crate) fn combine_rows(rows: &[Row], cursor: NameHash, site_names: &[String]
 
 pub(crate) fn describe_entry(hash: NameHash, Entry { name, claim, .. }: Entry) -> DirectoryEntry {
     let representative = claim.handle.and(Some(claim.inode));
-    DirectoryEntry { name, hash, inode: claim.get_handle(), representative, kind: claim.kind }
+    DirectoryEntry { name: name.into(), hash, inode: claim.get_handle(), representative, kind: claim.kind }
 }
 
 /// A bit for each part that has rows.

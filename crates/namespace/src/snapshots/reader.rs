@@ -123,7 +123,9 @@ impl SnapshotReader<'_> {
     pub fn look_up_entry(&self, parent: Inode, name: &Bytes) -> Result<Inode, Error> {
         let location = Location::new(parent, name.clone());
         let Ok(entry) = match self.open_directory(parent, AccessMask::EXECUTE)?.union {
-            Some(union) => union.read_entry(&mut StoredEntries(&mut { self.rows }), name, &self.state.site_names),
+            Some(union) => {
+                union.read_entry(&mut StoredEntries(&mut { self.rows }), &name[..].into(), &self.state.site_names)
+            }
             None => {
                 Ok(self.rows.get(&RowKey::Entry(location.clone()).encode()).map(|value| decode_entry(location, &value)))
             }

@@ -92,8 +92,8 @@ fn describe_leftover(history: &History, version: &Version) -> Leftover {
     Leftover {
         inode,
         timestamp,
-        directories,
-        name,
+        directories: directories.into_iter().map(Into::into).collect(),
+        name: name.into(),
         content: CompleteVersion { manifest: manifest.clone(), mtime, ownership },
     }
 }

@@ -12,7 +12,7 @@ use std::cmp::Reverse;
 use std::iter;
 
 use pandofs_types::SiteId;
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Serialize, Serializer};
 use smallvec::{SmallVec, smallvec};
 
 pub use self::restrictions::{RestrictionScope, Restrictions};
@@ -193,8 +193,8 @@ fn combine_strictly(parts: impl Iterator<Item = Current> + Clone) -> Option<Curr
     Some(Current { id, value: Ownership { mode: combined.mode | set_gid, ..combined }, id_changes })
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(from = "StoredRegister", into = "StoredRegister")]
+#[derive(Clone, Debug, PartialEq, Eq, Deserialize)]
+#[serde(from = "StoredRegister")]
 pub struct AccessRegister {
     /// Sorted by slot. None overrides another, and the newest is never superseded.
     assignments: SmallVec<[Assignment; 1]>,
@@ -489,21 +489,32 @@ impl From<StoredRegister> for AccessRegister {
     }
 }
 
-impl From<AccessRegister> for StoredRegister {
-    fn from(AccessRegister { assignments, detached_copies, union_accesses, restrictions }: AccessRegister) -> Self {
+impl Serialize for AccessRegister {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        StoredRegister::from(self).serialize(serializer)
+    }
+}
+
+impl From<&AccessRegister> for StoredRegister {
+    fn from(AccessRegister { assignments, detached_copies, union_accesses, restrictions }: &AccessRegister) -> Self {
         let list_slots = || assignments.iter().map(|each| (*each, each.id_changes)).collect();
         if !restrictions.is_empty() {
-            return Self::Restricted(list_slots(), detached_copies, union_accesses, restrictions);
+            return Self::Restricted(
+                list_slots(),
+                detached_copies.clone(),
+                union_accesses.clone(),
+                restrictions.clone(),
+            );
         } else if !union_accesses.is_empty() {
-            return Self::Member(list_slots(), union_accesses);
+            return Self::Member(list_slots(), union_accesses.clone());
         } else if !detached_copies.is_empty() || assignments.iter().any(|each| each.id_changes != IdChanges::default())
         {
-            return Self::Extended(list_slots(), detached_copies);
+            return Self::Extended(list_slots(), detached_copies.clone());
         }
         let [Assignment { id: AssignmentId { priority, kind: AssignmentKind::Initial }, value: Some(value), .. }] =
             assignments[..]
         else {
-            return Self::Slots(assignments);
+            return Self::Slots(SmallVec::from_slice(assignments));
         };
         match priority {
             Priority::Initial => Self::Initial(value),

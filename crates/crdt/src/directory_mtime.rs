@@ -9,7 +9,7 @@
 
 use pandofs_runtime::hash::mix_bits;
 use pandofs_types::SiteId;
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Serialize, Serializer};
 use smallvec::{SmallVec, smallvec};
 
 use crate::attributes::Priority;
@@ -53,7 +53,7 @@ fn hash_entry(Entry { name, claim, .. }: &Entry) -> u32 {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 struct Digest {
     /// What the operations of each site have added at that site, and their number. Sorted.
-    by_origin: SmallVec<[(SiteId, u32, u16); 2]>,
+    by_origin: SmallVec<[(SiteId, u32, u16); 5]>,
     /// The effects of races.
     remainder: u32,
 }
@@ -76,8 +76,8 @@ impl Digest {
 }
 
 /// Also its own delta. The default value is the identity of [`merge`](Self::merge).
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(from = "StoredMtime", into = "StoredMtime")]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Deserialize)]
+#[serde(from = "StoredMtime<Digest>")]
 pub struct DirectoryMtime {
     priority: Priority,
     assigned: FileTime,
@@ -164,15 +164,15 @@ impl DirectoryMtime {
 
 /// The first three variants are the encoding of a [`Register`](crate::Register), which data directory version 1 stores.
 #[derive(Serialize, Deserialize)]
-enum StoredMtime {
+enum StoredMtime<D> {
     Initial(FileTime),
     Inherited(Timestamp, FileTime),
     Assigned(Timestamp, FileTime),
-    WithDigest(Priority, FileTime, u32, Option<u16>, Digest),
+    WithDigest(Priority, FileTime, u32, Option<u16>, D),
 }
 
-impl From<StoredMtime> for DirectoryMtime {
-    fn from(stored: StoredMtime) -> Self {
+impl From<StoredMtime<Digest>> for DirectoryMtime {
+    fn from(stored: StoredMtime<Digest>) -> Self {
         let (priority, assigned) = match stored {
             StoredMtime::Initial(time) => (Priority::Initial, time),
             StoredMtime::Inherited(timestamp, time) => (Priority::Inherited(timestamp), time),
@@ -185,8 +185,9 @@ impl From<StoredMtime> for DirectoryMtime {
     }
 }
 
-impl From<DirectoryMtime> for StoredMtime {
-    fn from(DirectoryMtime { priority, assigned, anchor, seen_count, digest }: DirectoryMtime) -> Self {
-        Self::WithDigest(priority, assigned, anchor, seen_count, digest)
+impl Serialize for DirectoryMtime {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        let Self { priority, assigned, anchor, seen_count, digest } = self;
+        StoredMtime::WithDigest(*priority, *assigned, *anchor, *seen_count, digest).serialize(serializer)
     }
 }

@@ -1,34 +1,35 @@
 //! The stored form of a [`Version`]. One without live links has the same encoding in all data directory versions.
 
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Serialize, Serializer};
 
 use crate::{Content, FileTime, Inode, LiveLinks, Register, Release, Timestamp, Version};
 
 /// The fields that only a write sets. The first two variants are the encoding of an `Option<Inode>`.
 #[derive(Serialize, Deserialize)]
-enum WriteFields {
+enum WriteFields<L> {
     None,
     CopyInode(Inode),
-    WithLiveLinks(Option<Inode>, Box<LiveLinks>),
+    WithLiveLinks(Option<Inode>, L),
 }
 
-#[derive(Serialize, Deserialize)]
+#[derive(Deserialize)]
 pub(crate) struct StoredVersion {
     timestamp: Timestamp,
     content: Content,
     mtime: Register<FileTime>,
-    write_fields: WriteFields,
+    write_fields: WriteFields<Box<LiveLinks>>,
     release: Release,
     observed_unlinks: Vec<Timestamp>,
 }
 
-impl From<Version> for StoredVersion {
-    fn from(Version { timestamp, content, mtime, copy_inode, release, observed_unlinks, live_links }: Version) -> Self {
+impl Serialize for Version {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        let Self { timestamp, content, mtime, copy_inode, release, observed_unlinks, live_links } = self;
         let write_fields = match live_links {
-            Some(links) => WriteFields::WithLiveLinks(copy_inode, links),
+            Some(links) => WriteFields::WithLiveLinks(*copy_inode, links),
             None => copy_inode.map_or(WriteFields::None, WriteFields::CopyInode),
         };
-        Self { timestamp, content, mtime, write_fields, release, observed_unlinks }
+        (timestamp, content, mtime, write_fields, release, observed_unlinks).serialize(serializer)
     }
 }
 

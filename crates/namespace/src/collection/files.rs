@@ -127,6 +127,11 @@ async fn purge_batch(
             }
             probe!("namespace.file_purged");
             delete_file(inode, &FileSummary::new(&record), &mut totals, &mut |write| writes.push(write));
+            // Few files have this row, and each replica would have to store and compact a deletion.
+            let key = &RowKey::Lineage(inode).encode_inline()[..];
+            if table.get(key).is_some() {
+                writes.push(Write::Delete { key });
+            }
             purges.extend(describe_purge(inode, &record));
             log_row.add_file(inode, record, store.site, table);
         }

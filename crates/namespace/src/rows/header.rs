@@ -6,7 +6,7 @@ use pandofs_crdt::{
 };
 use pandofs_protocol::{Attributes, DirectoryTimes, FileKind, FileTime};
 use pandofs_runtime::codec::Extensions;
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Serialize, Serializer};
 
 use super::{PathHash, decode_stored};
 
@@ -137,8 +137,8 @@ impl Header {
 }
 
 /// What changes of entries do to the times of a directory.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(from = "StoredListingDelta", into = "StoredListingDelta")]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Deserialize)]
+#[serde(from = "StoredListingDelta<DirectoryMtime>")]
 pub(crate) struct ListingDelta {
     pub mtime: DirectoryMtime,
     /// Assigns the ctime, at this site only.
@@ -156,14 +156,14 @@ impl ListingDelta {
 
 /// The first two variants are the encoding of an `Option`, which data directory version 1 stores.
 #[derive(Serialize, Deserialize)]
-enum StoredListingDelta {
+enum StoredListingDelta<M> {
     Unchanged,
     Touched(Stamp),
-    Changed(DirectoryMtime, Option<Stamp>),
+    Changed(M, Option<Stamp>),
 }
 
-impl From<StoredListingDelta> for ListingDelta {
-    fn from(stored: StoredListingDelta) -> Self {
+impl From<StoredListingDelta<DirectoryMtime>> for ListingDelta {
+    fn from(stored: StoredListingDelta<DirectoryMtime>) -> Self {
         match stored {
             StoredListingDelta::Unchanged => Self::default(),
             StoredListingDelta::Touched(stamp) => HeaderDelta::from_touch(stamp, None).listing,
@@ -172,9 +172,13 @@ impl From<StoredListingDelta> for ListingDelta {
     }
 }
 
-impl From<ListingDelta> for StoredListingDelta {
-    fn from(delta: ListingDelta) -> Self {
-        if delta == ListingDelta::default() { Self::Unchanged } else { Self::Changed(delta.mtime, delta.merged_at) }
+impl Serialize for ListingDelta {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        let stored = match *self == Self::default() {
+            true => StoredListingDelta::Unchanged,
+            false => StoredListingDelta::Changed(&self.mtime, self.merged_at),
+        };
+        stored.serialize(serializer)
     }
 }
 

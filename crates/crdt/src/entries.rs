@@ -133,7 +133,8 @@ pub fn update_entries<S: EntrySource>(
     claim_changes: &[ClaimChange],
     site_names: &[String],
 ) -> Result<Vec<EntryChange>, S::Error> {
-    let changes = sort_claim_changes(claim_changes);
+    let mut changes = Vec::from_iter(claim_changes.iter().map(|change| (get_location(change).get_group(), change)));
+    sort_claim_changes(&mut changes);
     let mut entry_changes = Vec::with_capacity(changes.len());
     for group_changes in changes.chunk_by(|left, right| left.0 == right.0) {
         update_group(source, group_changes, site_names, &mut entry_changes)?;
@@ -141,16 +142,16 @@ pub fn update_entries<S: EntrySource>(
     Ok(entry_changes)
 }
 
-/// Pairs each change with its name group. Sorts by group and literal name, with the removals of each name first.
-pub fn sort_claim_changes<C: Borrow<ClaimChange>>(changes: impl IntoIterator<Item = C>) -> Vec<(NameGroup, C)> {
+/// Each change is paired with its name group. Sorts by group and literal name, with the removals of each name first.
+pub fn sort_claim_changes<C: Borrow<ClaimChange>>(changes: &mut [(NameGroup, C)]) {
     fn get_rank(change: &ClaimChange) -> (&Name, bool) {
         (&change.get_claim().location.name, matches!(change, ClaimChange::Add(_)))
     }
-    let mut changes: Vec<_> = changes.into_iter().map(|change| (get_location(&change).get_group(), change)).collect();
-    changes.sort_unstable_by(|left, right| {
-        left.0.cmp(&right.0).then_with(|| get_rank(left.1.borrow()).cmp(&get_rank(right.1.borrow())))
-    });
-    changes
+    // This moves each of the large elements at most twice.
+    changes.sort_by_cached_key(|&(group, _)| group);
+    for group_changes in changes.chunk_by_mut(|left, right| left.0 == right.0) {
+        group_changes.sort_unstable_by(|left, right| get_rank(left.1.borrow()).cmp(&get_rank(right.1.borrow())));
+    }
 }
 
 fn get_location(change: &impl Borrow<ClaimChange>) -> &Location {

@@ -94,7 +94,15 @@ pub fn decode<'a, T: Deserialize<'a>>(bytes: &'a [u8]) -> Result<T, DecodeError>
 
 /// Like [`decode`], but ignores the bytes after the value.
 pub fn decode_prefix<'a, T: Deserialize<'a>>(bytes: &'a [u8]) -> Option<T> {
-    postcard::take_from_bytes(bytes).ok().map(|(value, _)| value)
+    take_value(&mut { bytes })
+}
+
+/// Like [`decode_prefix`], and removes the value from `input`.
+#[inline]
+pub fn take_value<'a, T: Deserialize<'a>>(input: &mut &'a [u8]) -> Option<T> {
+    let value;
+    (value, *input) = postcard::take_from_bytes(input).ok()?;
+    Some(value)
 }
 
 /// Like [`decode`], but the fields that use [`share_bytes`] can refer to `bytes`, and so keep all of it allocated.

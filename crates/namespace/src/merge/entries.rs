@@ -16,7 +16,7 @@ use pandofs_transport::ShardId;
 
 use super::REPORTING_STEP;
 use super::entry_source::{GroupedChange, MergedEntries, Overlay, StoredEntry};
-use super::message::{Outbox, UnionUpdate, decode_messages};
+use super::message::{Message, Outbox, UnionUpdate};
 use super::unions;
 use crate::application::NodeState;
 use crate::collection::directories::delete_partitions;
@@ -181,19 +181,21 @@ async fn update_scanned_group(
 
 impl Work {
     fn new(messages: Vec<(ShardId, Bytes)>, earlier_writes: &WriteBatch, check_interval: u64) -> Self {
-        let (mut work, mut claims) = (Self::default(), Vec::new());
-        for (_, message) in decode_messages(messages) {
-            claims.extend(message.claims);
+        let change_count = messages.iter().map(|(_, message)| Message::peek_claim_change_count(message)).sum();
+        let mut work = Self { changes: Vec::with_capacity(change_count), ..Self::default() };
+        for (_, message) in messages {
+            let message = Message::decode(
+                &message,
+                |change| work.changes.push((change.get_claim().location.get_group(), change)),
+                |(directory, delta)| work.partitions.entry(directory).or_default().delta.merge(delta),
+            );
             work.union_updates.extend(message.unions);
             work.purged.extend(message.purged);
-            for (directory, delta) in message.headers {
-                work.partitions.entry(directory).or_default().delta.merge(delta);
-            }
             for directory in message.announced {
                 work.partitions.entry(directory).or_default().needs_report = true;
             }
         }
-        work.changes = sort_claim_changes(claims);
+        sort_claim_changes(&mut work.changes);
         for (group, change) in &work.changes {
             let partition = work.partitions.entry(group.parent).or_default();
             partition.has_file_changes |= !change.get_claim().is_directory();
@@ -206,7 +208,8 @@ impl Work {
     }
 
     fn list_accesses(&self) -> Accesses {
-        let (mut accesses, mut locks) = (Accesses::default(), Vec::new());
+        let mut accesses = Accesses::default();
+        let mut locks = Vec::with_capacity(self.partitions.len() + self.changes.len());
         for (&directory, partition) in &self.partitions {
             locks.push((get_header_lock(directory), partition.get_lock_mode()));
         }

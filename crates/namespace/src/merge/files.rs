@@ -31,7 +31,7 @@ use crate::touches::TouchLog;
 use crate::writes::{FileSummary, FileTotals, write_file};
 
 pub(super) async fn plan_operations(items: Vec<RemoteOperations>, pool: &ComputePool) -> Result<Vec<Plan>, JobAborted> {
-    let parts = split_by_record(items, pool.get_part_count()).into_iter().map(|items| move || Plan::new(&items));
+    let parts = split_by_record(items, pool.get_part_count()).into_iter().map(|items| move || Plan::new(items));
     pool.run_computations(parts).await.into_iter().collect()
 }
 
@@ -109,11 +109,12 @@ pub(super) struct Plan {
 }
 
 impl Plan {
-    fn new(items: &[RemoteOperations]) -> Result<Self, JobAborted> {
-        let cut = DecodedCut::new(items)?;
+    fn new(mut items: Vec<RemoteOperations>) -> Result<Self, JobAborted> {
+        // Items are smaller than operations, and the allocations of the operations then have the order in which they are read.
+        items.sort_by_cached_key(peek_inode);
+        let cut = DecodedCut::new(&items)?;
         let (narrowings, DecodedCut { mut operations, headers, contexts, .. }) = (cut.list_narrowings(), cut);
         operations.retain(|operation| matches!(operation.change, Change::File(_)));
-        operations.sort_by_cached_key(|operation| operation.inode);
         let locks = Vec::from_iter(group_by_record(&operations).map(|operations| get_file_lock(operations[0].inode)));
         let locks = locks.into_iter().map(|lock| (lock, LockMode::Exclusive)).collect();
         let existing = group_by_record(&operations).filter(|operations| needs_read(operations));

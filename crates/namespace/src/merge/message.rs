@@ -9,10 +9,11 @@ use pandofs_crdt::{
     Change, ClaimChange, Inode, Operation, Ownership, PathChange, Relocation, Restrictions, SearchAccess, Union,
 };
 use pandofs_protocol::{NameHash, ShardMap};
-use pandofs_runtime::codec::encode_into;
+use pandofs_runtime::codec::{encode_into, take_value};
 use pandofs_runtime::{HashMap, HashSet};
 use pandofs_store::{JobAborted, RemoteOperations};
 use pandofs_transport::ShardId;
+use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use super::exposure::OperationContexts;
@@ -21,10 +22,13 @@ use crate::rows::{HeaderDelta, decode_stored};
 use crate::split::SplitMessage;
 use crate::stream::{Annotations, decode_operation, find_contextless_change};
 
+/// Enough for what most messages have beside the elements of their two lists.
+const RESERVED_BYTES: usize = 1 << 10;
+
+/// Its encoding follows two lists: the claim changes and the header deltas. Those are nearly all bytes of a merge's messages, so
+/// each of their elements is encoded where it is produced, and decoded where it is consumed.
 #[derive(Default, Serialize, Deserialize)]
 pub(super) struct Message {
-    pub claims: Vec<ClaimChange>,
-    pub headers: Vec<(Inode, HeaderDelta)>,
     /// The receiver must report whether its partition of each of these directories has files.
     pub announced: Vec<Inode>,
     /// For the topology shard: whether the sender's partition of each of these directories has files.
@@ -44,6 +48,66 @@ pub(super) struct Message {
     pub restrictions: Vec<(Inode, Restrictions)>,
 }
 
+impl Message {
+    /// With two empty lists.
+    pub fn encode(self) -> Bytes {
+        OutgoingMessage { message: self, ..OutgoingMessage::default() }.encode()
+    }
+
+    /// Passes on the elements of the two lists.
+    pub fn decode(
+        mut input: &[u8],
+        add_claim_change: impl FnMut(ClaimChange),
+        add_header_delta: impl FnMut((Inode, HeaderDelta)),
+    ) -> Self {
+        take_list(&mut input, add_claim_change).expect("the claim changes of a merge message are well-formed");
+        take_list(&mut input, add_header_delta).expect("the header deltas of a merge message are well-formed");
+        decode_stored(input)
+    }
+
+    pub fn peek_claim_change_count(mut input: &[u8]) -> usize {
+        take_value(&mut input).unwrap_or(0)
+    }
+}
+
+fn take_list<T: DeserializeOwned>(input: &mut &[u8], mut add_element: impl FnMut(T)) -> Option<()> {
+    (0..take_value::<usize>(input)?).try_for_each(|_| take_value(input).map(&mut add_element))
+}
+
+#[derive(Default)]
+struct EncodedList {
+    element_count: usize,
+    elements: Vec<u8>,
+}
+
+impl EncodedList {
+    fn push(&mut self, element: &impl Serialize) {
+        self.element_count += 1;
+        encode_into(element, &mut self.elements);
+    }
+}
+
+#[derive(Default)]
+struct OutgoingMessage {
+    claim_changes: EncodedList,
+    header_deltas: EncodedList,
+    message: Message,
+}
+
+impl OutgoingMessage {
+    fn encode(self) -> Bytes {
+        let lists = [self.claim_changes, self.header_deltas];
+        let list_bytes: usize = lists.iter().map(|list| list.elements.len()).sum();
+        let mut buffer = Vec::with_capacity(list_bytes + RESERVED_BYTES);
+        for list in lists {
+            encode_into(&list.element_count, &mut buffer);
+            buffer.extend_from_slice(&list.elements);
+        }
+        encode_into(&self.message, &mut buffer);
+        buffer.into()
+    }
+}
+
 /// The new union of a directory of which the receiver has a partition.
 #[derive(Serialize, Deserialize)]
 pub(super) struct UnionUpdate {
@@ -53,8 +117,9 @@ pub(super) struct UnionUpdate {
     pub needs_split: bool,
 }
 
+/// For a step that gets no claim changes and no header deltas.
 pub(super) fn decode_messages(messages: Vec<(ShardId, Bytes)>) -> impl Iterator<Item = (ShardId, Message)> {
-    messages.into_iter().map(|(sender, message)| (sender, decode_stored(&message)))
+    messages.into_iter().map(|(sender, message)| (sender, Message::decode(&message, drop, drop)))
 }
 
 /// Decoded operations, and what they change in directory attributes.
@@ -77,8 +142,8 @@ impl DecodedCut {
             contexts.extend(context.map(|context| ((operation.inode, operation.stamp.timestamp), context)));
             contextless_changes.extend(find_contextless_change(item, &operation));
             for (index, parent) in operation.list_touched_parents().enumerate() {
-                let delta = HeaderDelta::from_touch(operation.stamp, listing_changes.get(index).copied());
-                headers.entry(parent).or_default().merge(delta);
+                let mtime = &mut headers.entry(parent).or_default().listing.mtime;
+                mtime.apply_touch(operation.stamp, listing_changes.get(index).copied());
             }
             if let Some(mut delta) = HeaderDelta::from_operation(&operation) {
                 delta.merge_path_hash(path_hash);
@@ -107,7 +172,7 @@ pub(super) struct Outbox {
     shards: ShardMap,
     split_directories: Arc<HashSet<Inode>>,
     headers: HeaderDeltas,
-    messages: BTreeMap<ShardId, Message>,
+    messages: BTreeMap<ShardId, OutgoingMessage>,
 }
 
 impl Outbox {
@@ -124,14 +189,14 @@ impl Outbox {
         let claim = change.get_claim();
         let parent = claim.location.parent;
         if claim.is_directory() {
-            let subdirectory_count = if matches!(change, ClaimChange::Add(_)) { 1 } else { -1 };
-            self.add_header_delta(parent, HeaderDelta { subdirectory_count, ..HeaderDelta::default() });
+            let delta = self.headers.entry(parent).or_default();
+            delta.subdirectory_count += if matches!(change, ClaimChange::Add(_)) { 1 } else { -1 };
         }
         let shard = match self.split_directories.contains(&parent) {
             true => self.shards.get_partition_shard(parent, NameHash::compute(&claim.location.name)),
             false => self.shards.get_home_shard(parent),
         };
-        self.get_message(shard).claims.push(change);
+        self.messages.entry(shard).or_default().claim_changes.push(&change);
     }
 
     pub fn add_header_delta(&mut self, directory: Inode, delta: HeaderDelta) {
@@ -139,17 +204,17 @@ impl Outbox {
     }
 
     /// Sends `delta` to the home partition, and to the others what they keep a copy of.
-    fn route_header_delta(&mut self, directory: Inode, delta: HeaderDelta) {
+    fn route_header_delta(&mut self, directory: Inode, delta: &HeaderDelta) {
         if let Some(register) = delta.get_ownership().filter(|_| directory != Inode::ROOT) {
             let access = SearchAccess::from_register(register);
             self.get_message(ShardId::TOPOLOGY).search_accesses.push((directory, access));
         }
         if delta.is_exclusive() {
             for shard in self.list_partition_shards(directory).skip(1) {
-                self.get_message(shard).headers.push((directory, delta.to_partition_copy()));
+                self.messages.entry(shard).or_default().header_deltas.push(&(directory, delta.to_partition_copy()));
             }
         }
-        self.get_message(self.shards.get_home_shard(directory)).headers.push((directory, delta));
+        self.messages.entry(self.shards.get_home_shard(directory)).or_default().header_deltas.push(&(directory, delta));
     }
 
     pub fn add_announcement(&mut self, directory: Inode) {
@@ -177,15 +242,8 @@ impl Outbox {
     }
 
     pub fn encode_messages(mut self) -> Vec<(ShardId, Bytes)> {
-        mem::take(&mut self.headers)
-            .into_iter()
-            .for_each(|(directory, delta)| self.route_header_delta(directory, delta));
-        let encode_message = |(shard, message)| {
-            let mut buffer = Vec::new();
-            encode_into(&message, &mut buffer);
-            (shard, buffer.into())
-        };
-        self.messages.into_iter().map(encode_message).collect()
+        mem::take(&mut self.headers).iter().for_each(|(&directory, delta)| self.route_header_delta(directory, delta));
+        self.messages.into_iter().map(|(shard, message)| (shard, message.encode())).collect()
     }
 
     fn list_partition_shards(&self, directory: Inode) -> impl Iterator<Item = ShardId> + use<> {
@@ -193,6 +251,44 @@ impl Outbox {
     }
 
     pub fn get_message(&mut self, shard: ShardId) -> &mut Message {
-        self.messages.entry(shard).or_default()
+        &mut self.messages.entry(shard).or_default().message
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use pandofs_crdt::{Claim, FileKind, LinkId, Location, Timestamp};
+    use pandofs_runtime::codec::encode;
+
+    use super::*;
+
+    /// Nodes of release 0.4.0 encode the two lists as the first fields of the message.
+    #[test]
+    fn lists_have_the_encoding_of_vectors() {
+        let create_change = |index| {
+            ClaimChange::Add(Claim {
+                inode: Inode(index),
+                link_id: LinkId::Initial,
+                kind: FileKind::Regular,
+                location: Location::new(Inode::ROOT, "f"),
+                timestamp: Timestamp::default(),
+                is_revived: false,
+                copy_of: None,
+                handle: None,
+            })
+        };
+        let changes = Vec::from_iter((0..200).map(create_change));
+        let deltas = vec![(Inode(7), HeaderDelta { file_count: 3, ..HeaderDelta::default() })];
+        let mut outgoing = OutgoingMessage::default();
+        outgoing.message.purged.push(Inode(9));
+        changes.iter().for_each(|change| outgoing.claim_changes.push(change));
+        deltas.iter().for_each(|delta| outgoing.header_deltas.push(delta));
+        let expected = encode(&(&changes, &deltas, &outgoing.message));
+        assert_eq!(outgoing.encode(), expected);
+
+        let (mut decoded_changes, mut decoded_deltas) = (Vec::new(), Vec::new());
+        let message = Message::decode(&expected, |each| decoded_changes.push(each), |each| decoded_deltas.push(each));
+        assert_eq!((decoded_changes, decoded_deltas, message.purged), (changes, deltas, vec![Inode(9)]));
+        assert_eq!(Message::peek_claim_change_count(&expected), 200);
     }
 }

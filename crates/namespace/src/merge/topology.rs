@@ -15,7 +15,6 @@ use pandofs_crdt::{
     Change, ClaimChange, DirectoryChange, DirectoryRecord, DirectoryState, Inode, MergeEffects, Operation,
     PREFETCH_COUNT, PathChange, RecordUpdate, Relocation, Timestamp, Topology, UnionChange,
 };
-use pandofs_runtime::codec::encode;
 use pandofs_runtime::{HashMap, HashSet, count, probe};
 use pandofs_store::{ComputePool, JobAborted, JobStep, LockMode, LockSet, RemoteOperations, WriteBatch};
 use pandofs_transport::ShardId;
@@ -53,13 +52,13 @@ pub(super) async fn purge_directories(
     collection: &mut Collection,
 ) -> Result<(), JobAborted> {
     for (shard, purged) in collection.purge_records(state, step).await? {
-        step.send(shard, encode(&Message { purged, ..Message::default() }));
+        step.send(shard, Message { purged, ..Message::default() }.encode());
     }
     Ok(())
 }
 
 pub(super) fn schedule_next_step(step: &mut JobStep) {
-    step.send(ShardId::TOPOLOGY, encode(&Message::default()));
+    step.send(ShardId::TOPOLOGY, Message::default().encode());
 }
 
 /// The part of step 0 that depends on no state.

@@ -12,7 +12,7 @@ use tokio::sync::{Semaphore, SemaphorePermit, oneshot};
 
 use crate::shard::leader::Leader;
 
-/// The batches that are proposed and not yet applied have at most this multiple of `stream_batch_bytes`.
+/// The batches that are proposed and not yet applied put at most this multiple of `stream_batch_bytes` into the log.
 const MAX_UNAPPLIED_BATCH_COUNT: usize = 4;
 /// A batch waits this long for an overdue checkpoint at its site, so that local calls alone cannot stop replication.
 const MAX_CHECKPOINT_WAIT: Duration = Duration::from_millis(500);
@@ -22,7 +22,7 @@ const SMALL_BATCH_DIVISOR: usize = 8;
 
 pub(crate) struct Intake {
     batch_bytes: usize,
-    /// One permit for each byte.
+    /// One permit for each logged byte.
     permits: Semaphore,
 }
 
@@ -35,17 +35,25 @@ impl Intake {
         byte_count > self.batch_bytes / SMALL_BATCH_DIVISOR
     }
 
-    /// Waits until a batch of `byte_count` bytes may be proposed. The caller keeps the result until it is applied.
+    /// A batch is logged as it has arrived, in `frame_bytes`. The minimum bounds the number of batches that compress well.
+    async fn reserve_log_bytes(&self, frame_bytes: usize) -> Option<SemaphorePermit<'_>> {
+        let byte_count = frame_bytes.clamp(self.batch_bytes.div_ceil(SMALL_BATCH_DIVISOR), self.batch_bytes);
+        self.permits.acquire_many(byte_count as u32).await.ok()
+    }
+
+    /// Waits until a batch of `byte_count` bytes, which is compressed to `frame_bytes`, may be proposed. The caller keeps the
+    /// result until it is applied.
     pub async fn acquire_permit(
         &self,
         byte_count: usize,
+        frame_bytes: usize,
         consensus: &Consensus,
         leader: &Leader,
     ) -> Option<SemaphorePermit<'_>> {
         if !self.needs_permit(byte_count) {
             return None;
         }
-        let permit = self.permits.acquire_many(byte_count.min(self.batch_bytes) as u32).await.ok();
+        let permit = self.reserve_log_bytes(frame_bytes).await;
         let is_overdue =
             || consensus.is_checkpoint_overdue() || leader.streams.directive.borrow().is_checkpoint_overdue;
         let deadline = leader.runtime.get_monotonic_time() + MAX_CHECKPOINT_WAIT;
@@ -86,6 +94,22 @@ impl QueueEntry {
     pub async fn wait_until_first(&mut self) {
         if let Some(predecessor) = self.predecessor.take() {
             let _ = predecessor.await;
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use futures_util::FutureExt;
+
+    use super::*;
+
+    #[test]
+    fn unapplied_batches_are_limited_by_their_logged_size() {
+        let intake = Intake::new(256 << 10);
+        for (frame_bytes, expected_count) in [(1 << 20, 4), (256 << 10, 4), (90 << 10, 11), (100, 32)] {
+            let reserve_bytes = || intake.reserve_log_bytes(frame_bytes).now_or_never();
+            assert_eq!(Vec::from_iter(std::iter::from_fn(reserve_bytes)).len(), expected_count, "{frame_bytes}");
         }
     }
 }

@@ -400,7 +400,8 @@ impl Replication {
             || (batch.after..batch.through).contains(&leader.streams.get_log(batch.origin).accepted.get().through);
         let admission = async {
             entry.wait_until_first().await;
-            self.intake.acquire_permit(if is_new() { byte_count } else { 0 }, &self.shards.consensus, &leader).await
+            let byte_count = if is_new() { byte_count } else { 0 };
+            self.intake.acquire_permit(byte_count, batch.items.len(), &self.shards.consensus, &leader).await
         };
         let Ok(permit) = leader.runtime.run_with_timeout(MAX_QUEUE_TIME, admission).await else {
             return Ok(leader.streams.get_log(batch.origin).accepted.get());

@@ -41,6 +41,7 @@ describe the code as it was when they were written. [The manual](../README.md#do
 - [Storing and removing a backlog](backlog-storage.md)
 - [Inbox frames, staged rows and long turns](inbox-frames.md)
 - [Sorted runs, table readers and shared history](sorted-runs.md)
+- [The cost of a merged call](cost-of-a-merged-call.md)
 - [Overload](overload.md)
 - [A saturated event loop](saturated-loops.md)
 - [Flow control between sites](wan-flow-control.md)

@@ -68,4 +68,4 @@ The simulator's race runs scan the rows of each complete point and snapshot, and
 | An imported version that the rows no longer have is skipped | 8 |
 | A discard names no version | None of 40, although ledgers can hold one version. Only the cases and a unit test find it. |
 
-The processor time under a sustained load was not measured.
+The cost under a sustained load was [measured later](cost-of-a-merged-call.md#the-checks-of-050).

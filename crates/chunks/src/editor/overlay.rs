@@ -5,6 +5,7 @@ use std::ops::Range;
 
 use super::staging::StagedBytes;
 
+#[derive(Clone)]
 pub enum Edit {
     /// Without an `offset`, it writes at the end of the file.
     Write {

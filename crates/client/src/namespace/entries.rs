@@ -213,8 +213,12 @@ impl Client {
     }
 
     async fn remove_link(&self, call: Call) -> Result<(), Error> {
+        let is_rename = matches!(call, Call::Rename(_));
         let removed = expect_reply!(self.send_call(call).await?, Removed)?;
         if let Some(RemovedLink { inode, remaining_link_count: 0 }) = removed {
+            if !is_rename {
+                self.shared.open_files.cancel_failed_copies(inode);
+            }
             Box::pin(self.shared.open_files.record_unlink(inode)).await;
         }
         Ok(())

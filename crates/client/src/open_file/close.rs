@@ -24,7 +24,7 @@ impl File {
 
     pub(super) async fn save_edits(&self, caller: &Caller, collects_stores: bool) -> Result<(), Error> {
         let result = self.buffer.save_edits(&caller.client, collects_stores).await;
-        if self.is_writable() { self.buffer.check_not_fenced().and(result) } else { result }
+        if self.is_writable() { self.check_not_fenced().and(result) } else { result }
     }
 
     pub(super) fn record_reported_error(&self, caller: &Caller, error: Error) {
@@ -83,7 +83,7 @@ impl File {
             buffer.reject_unguarded_edits();
             return None;
         }
-        if !self.has_locks() && !(is_writable && (self.has_unsaved_edits() || self.is_fenced())) {
+        if !self.has_locks() && !(is_writable && (self.has_unsaved_edits() || self.check_not_fenced().is_err())) {
             buffer.remove_handle(id);
             return None;
         }
@@ -92,7 +92,8 @@ impl File {
         Some(self.client.run_detached(async move {
             let save = async {
                 if is_writable {
-                    buffer.save_edits(&caller.client, true).await.and(buffer.check_not_fenced())
+                    let saved = buffer.save_edits(&caller.client, true).await;
+                    saved.and(buffer.lock_state().check_handle_not_fenced(id))
                 } else {
                     Ok(())
                 }

@@ -116,7 +116,7 @@ impl File {
             return Err(Error::WrongAccessMode);
         }
         let (buffer, caller, user) = (&self.buffer, self.get_caller(), self.editing_user.borrow().clone());
-        buffer.check_not_fenced().inspect_err(|&error| self.record_reported_error(&caller, error))?;
+        self.check_not_fenced().inspect_err(|&error| self.record_reported_error(&caller, error))?;
         caller.client.check_job()?;
         let _activity = buffer.start_activity(Activity::EditStart);
         buffer.commit_sibling_edits(&caller.client).await?;
@@ -230,7 +230,7 @@ impl File {
     ) -> Result<(), Error> {
         let buffer = &self.buffer;
         let mut state = buffer.lock_state();
-        state.check_not_fenced()?;
+        state.check_handle_not_fenced(self.id)?;
         change()?;
         state.record_edit(Some(self.id), user, kind, keeps_base, buffer.shared.counter.create_stamp(buffer.get_time()));
         drop(state);

@@ -8,7 +8,7 @@ use super::attached_caches::CacheAttachment;
 use super::buffer::Buffer;
 use super::state::{HandleEvent, HandleId, Linkage};
 use super::{Level, PageCache, SharedFile};
-use crate::{AccessMask, Attributes, Client, Credentials, ThreadId};
+use crate::{AccessMask, Attributes, Client, Credentials, Error, ThreadId};
 
 /// A handle of a regular file. Dropping it commits in the background, and keeps the edits until that succeeds.
 ///
@@ -135,6 +135,11 @@ impl File {
     /// Whether all calls on this handle fail, because its client has lost its locks, or its delegation with unsaved edits.
     pub fn is_fenced(&self) -> bool {
         self.buffer.check_not_fenced().is_err()
+    }
+
+    /// A write-only handle can also be fenced alone.
+    pub(super) fn check_not_fenced(&self) -> Result<(), Error> {
+        self.buffer.lock_state().check_handle_not_fenced(self.id)
     }
 
     /// Whether this handle can stay on its version when another becomes visible.

@@ -90,7 +90,7 @@ impl Buffer {
     }
 
     /// Returns to the base.
-    fn start_discard(self: &Rc<Self>) {
+    pub fn start_discard(self: &Rc<Self>) {
         if !self.lock_state().start_discard() {
             return;
         }
@@ -115,12 +115,13 @@ impl Buffer {
 }
 
 impl Client {
-    /// Whether any file has edits that are kept, or whose last commit has failed.
+    /// Whether any file has edits that are kept, whose last commit has failed, or whose conflict copy is not saved.
     pub fn has_failed_edits(&self) -> bool {
-        self.list_savable_buffers().iter().any(|buffer| {
-            let has_failed = buffer.lock_state().find_error_since(0).is_some();
-            has_failed || buffer.has_kept_edits()
-        })
+        !self.shared.open_files.unsaved_copies.borrow().is_empty()
+            || self.list_savable_buffers().iter().any(|buffer| {
+                let has_failed = buffer.lock_state().find_error_since(0).is_some();
+                has_failed || buffer.has_kept_edits()
+            })
     }
 
     /// Returns once [`Self::has_failed_edits`] is false.

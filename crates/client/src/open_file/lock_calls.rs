@@ -80,8 +80,8 @@ impl Buffer {
 
     /// Call before `handle` releases or downgrades locks. `is_exclusive` tells whether one of them is exclusive.
     ///
-    /// Edits that were made under a lock must not be committed after its release, so they are saved now or never. The release
-    /// also tells the next holder that the edits of other files are saved, but their error fences nothing.
+    /// Edits that were made under a lock must not be committed after its release, so they are saved now or never. An
+    /// exclusive lock also guards the other files that its jobs have edited since.
     pub async fn commit_or_fence(
         self: &Rc<Self>,
         client: &Client,
@@ -90,11 +90,11 @@ impl Buffer {
     ) -> Result<(), Error> {
         let group = self.get_locks();
         let is_self_granted = group.has_unstored_locks();
+        let list_jobs = || &self.lock_state().handles.list_jobs(handle) | &[client.find_job()].into();
         if is_self_granted && is_exclusive {
-            let mut jobs = self.lock_state().handles.list_jobs(handle);
-            jobs.insert(client.find_job());
-            client.collect_job_stores(&jobs, &group.list_buffers()).await;
+            client.collect_job_stores(&list_jobs(), &group.list_buffers()).await;
         }
+        let last_number = self.shared.counter.allocate_number();
         // Without a commit, nothing becomes visible that could depend on the stores of other jobs.
         let collects_stores = || !is_self_granted || !client.list_savable_buffers().is_empty();
         let had_edits = self.lock_state().is_dirty();
@@ -107,9 +107,14 @@ impl Buffer {
             let barrier = Barrier::for_change(Some(client.credentials.uid)).with_stores(collects_stores());
             client.wait_for_barrier(barrier).await
         };
-        let result = self.repeat_through_outage(commit).await;
+        let mut result = self.repeat_through_outage(commit).await;
         if is_writer && result.is_err() && group.list_buffers().iter().any(|buffer| buffer.is_savable()) {
             group.fence_buffers();
+        }
+        if is_exclusive && !result.is_err_and(Error::is_outage) && !client.list_savable_buffers().is_empty() {
+            let jobs = list_jobs();
+            let save = async || self.save_or_reject_guarded_edits(client, &jobs, last_number).await;
+            result = result.and(self.repeat_through_outage(save).await);
         }
         match result {
             Err(error) if is_writer || error.is_outage() => Err(error),

@@ -231,6 +231,40 @@ impl Buffer {
         Ok(())
     }
 
+    /// Call before `jobs` release an exclusive lock of this file, after the barrier that has followed the edit `last_number`. Their
+    /// edits of other files under that lock must not be committed under the next one, so each is saved now or becomes a conflict copy.
+    pub async fn save_or_reject_guarded_edits(
+        &self,
+        client: &Client,
+        jobs: &Jobs,
+        last_number: u64,
+    ) -> Result<(), Error> {
+        let lock_number = self.get_locks().exclusive_lock_number.get();
+        let is_guarded = |buffer: &Rc<Self>| {
+            !buffer.list_uninformed_jobs().is_disjoint(jobs)
+                && buffer.lock_state().iter_batches().any(|batch| batch.first_number <= last_number)
+                && buffer.lock_state().iter_batches().any(|batch| batch.last_number > lock_number)
+        };
+        let mut result = Ok(());
+        for buffer in client.list_savable_buffers().into_iter().filter(is_guarded) {
+            // The barrier can have skipped the file, or have ended at the error of another one.
+            match buffer.save_edits(client, false).await {
+                Err(error) if error.is_outage() => return Err(error),
+                saved => result = result.and(saved),
+            }
+        }
+        if result.is_err() {
+            let unsaved = Vec::from_iter(client.list_savable_buffers().into_iter().filter(is_guarded));
+            unsaved.iter().for_each(|buffer| buffer.reject_dependent_edits());
+            unsaved.iter().for_each(|buffer| buffer.mark_unguarded_edits(jobs));
+            // A running commit can still take effect.
+            for buffer in &unsaved {
+                buffer.wait_until(|| !buffer.is_committing.get() || !buffer.is_savable()).await;
+            }
+        }
+        result
+    }
+
     /// `jobs` have lost a lock, which can have guarded their edits of this file.
     fn mark_unguarded_edits(self: &Rc<Self>, jobs: &Jobs) {
         self.lock_state().mark_unguarded_edits(jobs);
@@ -257,11 +291,11 @@ impl Buffer {
         }
     }
 
-    /// Returns whether the buffer had edits that were made under a lost lock, and is now fenced.
+    /// Returns whether the buffer had edits that were made under a lost lock, and that now become a conflict copy.
     pub fn reject_unguarded_edits(self: &Rc<Self>) -> bool {
         let is_unguarded = self.lock_state().iter_batches().any(|batch| batch.is_unguarded);
         let is_rejected = is_unguarded && self.is_savable() && !self.is_committing.get();
-        if is_rejected {
+        if is_rejected && !self.try_discard_and_save_copy() {
             self.fence_and_save_copy();
         }
         is_rejected

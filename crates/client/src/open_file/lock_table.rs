@@ -27,6 +27,8 @@ pub(super) struct LockGroup {
     pub granted_call_count: Cell<u64>,
     /// The number of those requests since this client last granted a lock itself.
     pub authority_request_count: Cell<u32>,
+    /// The number that the edits had reached when `held` got its first exclusive lock.
+    pub exclusive_lock_number: Cell<u64>,
     /// Set while the leader stores locks of this client.
     registration: Cell<Option<LockRegistration>>,
     /// The monotonic time before which the leader cannot have evicted the holder of `registration`.

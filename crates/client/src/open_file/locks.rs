@@ -292,7 +292,9 @@ impl Buffer {
         if held.find_conflict(&lock).is_some() {
             return Err(Error::Locked);
         }
-        if held.is_downgraded_by(&lock) {
+        if !held.0.iter().any(|lock| lock.is_exclusive) {
+            self.get_locks().exclusive_lock_number.set(self.shared.counter.allocate_number());
+        } else if held.is_downgraded_by(&lock) {
             self.commit_or_fence(&caller.client, handle, true).await?;
         }
         self.check_not_fenced()?;

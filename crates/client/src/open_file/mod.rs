@@ -19,6 +19,7 @@ mod attached_caches;
 mod attributes;
 mod buffer;
 mod close;
+mod conflict_copies;
 mod dropped_opens;
 mod edit;
 mod fencing;

@@ -13,6 +13,7 @@ use pandofs_transport::ShardId;
 use tokio::sync::{Notify, oneshot};
 
 use super::buffer::Buffer;
+use super::conflict_copies::UnsavedCopy;
 use super::jobs::Jobs;
 use super::lock_guards::LockingHandle;
 use super::session::Session;
@@ -60,6 +61,8 @@ pub(crate) struct OpenFiles {
     pub(super) lost_locks: RefCell<BTreeMap<HandleId, Jobs>>,
     /// The error for each job that has not been told that its edits of a buffer were dropped.
     pub(super) unreported_drops: RefCell<BTreeMap<(Job, BufferId), Error>>,
+    /// The conflict copies on whose edits a job relies, by ticket.
+    pub(super) unsaved_copies: RefCell<BTreeMap<u64, UnsavedCopy>>,
     /// Set once any handle has had a page cache.
     pub(super) uses_page_caches: Cell<bool>,
     pub(super) is_same_process: OnceCell<ProcessComparison>,
@@ -92,6 +95,7 @@ impl OpenFiles {
             locking_handles: RefCell::default(),
             lost_locks: RefCell::default(),
             unreported_drops: RefCell::default(),
+            unsaved_copies: RefCell::default(),
             find_job_session: OnceCell::new(),
             uses_page_caches: Cell::new(false),
             is_same_process: OnceCell::new(),

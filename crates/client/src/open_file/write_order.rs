@@ -205,7 +205,8 @@ impl DirtyFile {
 impl Client {
     /// Collects the stores to all mappings, and commits the edits of all open files, as `syncfs` does.
     pub async fn commit_all(&self) -> Result<(), Error> {
-        self.wait_for_barrier(Barrier::new(Goal::AllFiles).with_all_sessions()).await
+        self.wait_for_barrier(Barrier::new(Goal::AllFiles).with_all_sessions()).await?;
+        self.shared.open_files.check_copies_saved()
     }
 
     /// Like [`Self::commit_all`], but it skips the stalled files that this user has not had open.

@@ -14,6 +14,7 @@ mod fetching;
 mod field_cases;
 mod filesets;
 mod fixture;
+mod full_disks;
 mod guessed_inodes;
 mod handle_leases;
 mod lineage;

@@ -38,6 +38,7 @@ pub(crate) struct EditBatch {
     pub last_truncation: Option<(ThreadId, Duration)>,
     /// The users who have had the file open since the first edit.
     pub uids: BTreeSet<u32>,
+    pub editing_handles: BTreeSet<HandleId>,
     /// The handles that have made an edit, and have not been told since that it cannot be saved.
     pub uninformed_handles: BTreeSet<HandleId>,
     /// Those that have used a handle that has made an edit.
@@ -63,6 +64,7 @@ impl EditBatch {
             is_rewrite: false,
             last_truncation: None,
             uids,
+            editing_handles: BTreeSet::new(),
             uninformed_handles: BTreeSet::new(),
             jobs: BTreeSet::new(),
             is_unguarded: false,
@@ -90,6 +92,7 @@ impl EditBatch {
             keeps_base: self.keeps_base || later.keeps_base,
             is_rewrite: self.is_rewrite || later.is_rewrite,
             uids: &self.uids | &later.uids,
+            editing_handles: &self.editing_handles | &later.editing_handles,
             uninformed_handles: &self.uninformed_handles | &later.uninformed_handles,
             jobs: &self.jobs | &later.jobs,
             is_unguarded: self.is_unguarded || later.is_unguarded,

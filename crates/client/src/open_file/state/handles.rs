@@ -92,6 +92,8 @@ struct Handle {
     is_last_edit_unlocked: bool,
     /// Its last `close` has returned an error to the program, and no edit has followed.
     has_failed_close: bool,
+    /// Its edits have been discarded, and the other handles of the buffer remain usable.
+    is_fenced: bool,
     /// Those of its first and its last [`HandleEvent::Truncated`].
     truncation_ids: Option<[u64; 2]>,
     /// Set if the handle is *outdated*: the size of the version that it has not read.
@@ -132,6 +134,7 @@ impl Handles {
             is_opening: false,
             is_last_edit_unlocked: false,
             has_failed_close: false,
+            is_fenced: false,
             truncation_ids: None,
             unread_size: None,
             former: None,
@@ -255,12 +258,27 @@ impl Handles {
 
     /// Whether a further edit without a lock would change nothing here.
     pub fn is_plain_writer(&self, id: HandleId) -> bool {
-        self.handles.get(&id).is_some_and(|handle| handle.is_last_edit_unlocked && !handle.is_outdated())
+        self.handles
+            .get(&id)
+            .is_some_and(|handle| handle.is_last_edit_unlocked && !handle.is_outdated() && !handle.is_fenced)
     }
 
     /// Whether `id` is the only handle, and its program has had an error from its last `close`.
     pub fn has_only_failed_handle(&self, id: HandleId) -> bool {
         self.handles.iter().all(|(&other, handle)| other == id && handle.has_failed_close)
+    }
+
+    /// Fences `ids` if another handle exists, none of them can read, and no handle can have stores. Returns whether it has.
+    pub fn try_fence_handles(&mut self, ids: &BTreeSet<HandleId>) -> bool {
+        let is_possible = self.handles.keys().any(|id| !ids.contains(id))
+            && self.handles.iter().all(|(id, handle)| !ids.contains(id) || handle.access == AccessMask::WRITE)
+            && !self.has_mappable_handle();
+        self.handles.iter_mut().for_each(|(id, handle)| handle.is_fenced |= is_possible && ids.contains(id));
+        is_possible
+    }
+
+    pub fn is_fenced(&self, id: HandleId) -> bool {
+        self.handles.get(&id).is_some_and(|handle| handle.is_fenced)
     }
 
     pub fn add_job(&mut self, id: HandleId, job: Job) {

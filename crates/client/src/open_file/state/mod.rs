@@ -335,6 +335,7 @@ impl FileState {
             .get_or_insert_with(|| EditBatch::new(stamp, user.clone(), self.handles.iter_uids().collect()));
         batch.add_writer(user, kind == EditKind::WriteBack);
         if let Some(id) = handle.filter(|&id| batch.uninformed_handles.insert(id)) {
+            batch.editing_handles.insert(id);
             batch.jobs.extend(self.handles.list_jobs(id));
         }
         // A write-back names any mapped handle.
@@ -446,6 +447,18 @@ impl FileState {
             (self.health, self.generation) = (Health::Fenced(error), self.generation + 1);
         }
         is_first
+    }
+
+    /// Fences the handles that have made the unsaved edits, and returns those. It has no effect, and returns `None`, if no other
+    /// handle exists, or if a program could miss that the edits are discarded.
+    pub fn fence_editing_handles(&mut self) -> Option<EditBatch> {
+        let batch = self.new_edits.as_ref().filter(|batch| !batch.has_stores)?;
+        self.handles.try_fence_handles(&batch.editing_handles).then(|| batch.clone())
+    }
+
+    /// Like [`Self::check_not_fenced`], for the edits and saves of one handle.
+    pub fn check_handle_not_fenced(&self, id: HandleId) -> Result<(), Error> {
+        self.check_not_fenced().and(if self.handles.is_fenced(id) { Err(Error::Fenced) } else { Ok(()) })
     }
 
     pub fn check_not_fenced(&self) -> Result<(), Error> {

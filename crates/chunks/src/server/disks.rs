@@ -13,6 +13,7 @@ use pandofs_runtime::disk::{Disk, DiskUsage};
 use tokio::sync::Mutex;
 
 use super::index::Index;
+use super::preallocation::Preallocation;
 use super::record::{Record, RecordLocation};
 use super::segment::{Position, Segments};
 use super::write_scheduler::{LANE_COUNT, Lane};
@@ -37,6 +38,7 @@ struct DiskState {
     tails: [Mutex<Option<Position>>; LANE_COUNT],
     /// The segment of each tail, also while that is locked.
     open_segments: [Cell<Option<u64>>; LANE_COUNT],
+    preallocations: [Cell<Preallocation>; LANE_COUNT],
 }
 
 pub struct Disks {
@@ -61,6 +63,7 @@ impl Disks {
             segments: Arc::new(Segments::new(disk)),
             tails: Default::default(),
             open_segments: Default::default(),
+            preallocations: Default::default(),
         };
         let disks = disks.into_iter().map(create_state).collect();
         let this = Self { runtime, disks, disk_indexes: RefCell::default(), last_segment: Cell::new(last_segment) };
@@ -145,15 +148,19 @@ impl Disks {
         let mut tail = disk.tails[lane_index].lock().await;
         let start = *tail.get_or_insert_with(|| Position { segment: self.allocate_segment(disk_index), offset: 0 });
         disk.open_segments[lane_index].set(Some(start.segment));
+        let mut preallocation =
+            if start.offset == 0 { Preallocation::default() } else { disk.preallocations[lane_index].get() };
         let append = move |segments: &Segments| {
             let usage = segments.disk.get_usage()?;
             let byte_count: u64 = records.iter().map(Record::get_byte_count).sum();
             if !may_use_reserve && usage.available_bytes < compute_reserve(usage) + byte_count {
                 return Err(io::Error::from(io::ErrorKind::StorageFull));
             }
-            Ok((segments.append_records(start, &records, cached_count)?, usage))
+            let available_bytes = usage.available_bytes.saturating_sub(compute_reserve(usage));
+            let plan_zeros = |range| preallocation.record_append(range, available_bytes);
+            Ok((segments.append_records(start, &records, cached_count, plan_zeros)?, usage, preallocation))
         };
-        let (locations, usage) = match self.access_disk(disk_index, append).await {
+        let (locations, usage, preallocation) = match self.access_disk(disk_index, append).await {
             Ok(appended) => appended,
             Err(error) if is_out_of_space(&error) => return Err(error),
             Err(error) => {
@@ -168,6 +175,7 @@ impl Disks {
         };
         let end = locations.last().map_or(start, |location| location.get_end().skip_padding());
         index_records(locations);
+        disk.preallocations[lane_index].set(preallocation);
         *tail = Some(end).filter(|end| end.offset < compute_reserve(usage) / SEGMENTS_PER_RESERVE);
         if tail.is_none() {
             index.close_segment(end.segment);

@@ -13,6 +13,7 @@ mod index;
 mod leases;
 mod mark_table;
 mod pacer;
+mod preallocation;
 mod record;
 mod repair;
 mod scrub;

@@ -349,3 +349,27 @@ fn malformed_requests_are_rejected() {
         assert_eq!(send_request(1, &[&[8]], b"").await, Err(CallError::Rejected));
     });
 }
+
+#[test]
+fn small_chunks_overwrite_zeros_and_survive_a_power_loss() {
+    for seed in 0..5 {
+        Simulation::run(seed, async |simulation| {
+            let (cluster, mut files) = (Cluster::start(simulation, 1, 3).await, Vec::new());
+            let mut lengths = std::collections::BTreeSet::new();
+            for _ in 0..100 {
+                files.push(cluster.write_file(8000, ChunkOptions::default()).await);
+                lengths.insert(cluster.get_stored_bytes(get_home_node(0)));
+            }
+            assert!(lengths.len() < 30, "the segment has had {} lengths", lengths.len());
+            for node in cluster.layout.list_nodes(HOME) {
+                cluster.get_process(node).kill_with_power_loss(&[cluster.get_disk(node)]);
+            }
+            for node in cluster.layout.list_nodes(HOME) {
+                cluster.start_node(node).await.unwrap();
+            }
+            for (manifest, content) in files {
+                cluster.assert_content(HOME, &manifest, &content).await;
+            }
+        });
+    }
+}

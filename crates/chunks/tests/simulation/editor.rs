@@ -229,3 +229,15 @@ fn writes_wait_while_the_upload_budget_is_used() {
         cluster.assert_content(HOME, &editor.flush().await.unwrap(), &content).await;
     });
 }
+
+#[test]
+fn a_writer_reads_its_small_chunk_without_a_request() {
+    Simulation::run(1, async |simulation| {
+        let cluster = Cluster::start(simulation, 1, 3).await;
+        let (client, content) = (cluster.start_client(HOME, ChunkOptions::default()), cluster.generate_bytes(10_000));
+        let manifest = client.write_content(&content).await.unwrap();
+        cluster.client_traffic.received_bytes.take();
+        assert!(client.read_range(&manifest, 0, usize::MAX).await.unwrap() == content);
+        assert!(cluster.client_traffic.received_bytes.get() < content.len());
+    });
+}

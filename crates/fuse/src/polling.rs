@@ -11,10 +11,12 @@ use pandofs_runtime_host::BusyPoller;
 
 /// More than a walk of a deep path needs.
 const MIN_SERIAL_COUNT: u32 = 64;
+/// What a request of another thread takes from the count. The processes of a tool such as `rsync` or of a script take turns.
+const THREAD_CHANGE_PENALTY: u32 = 8;
 /// Longer than a slow commit, which a serial caller waits for between two requests.
 const MAX_SERIAL_INTERVAL: Duration = Duration::from_millis(10);
 
-/// The latest requests that one thread has made without a pause.
+/// The latest requests without a pause.
 #[derive(Clone, Copy, Default)]
 struct Series {
     thread_id: u32,
@@ -24,8 +26,13 @@ struct Series {
 
 impl Series {
     fn add_request(self, thread_id: u32, now: Duration) -> Self {
-        let is_continued = thread_id == self.thread_id && now < self.last_time + MAX_SERIAL_INTERVAL;
-        let request_count = if is_continued { self.request_count.saturating_add(1) } else { 1 };
+        let request_count = if now >= self.last_time + MAX_SERIAL_INTERVAL {
+            1
+        } else if thread_id == self.thread_id {
+            (self.request_count + 1).min(2 * MIN_SERIAL_COUNT)
+        } else {
+            self.request_count.saturating_sub(THREAD_CHANGE_PENALTY).max(1)
+        };
         Self { thread_id, request_count, last_time: now }
     }
 }
@@ -70,5 +77,15 @@ mod tests {
             series.request_count
         });
         assert_eq!(counts, [1, 2, 3, 1, 2, 1]);
+    }
+
+    #[test]
+    fn threads_that_take_long_turns_form_one_series() {
+        for (turn_length, expected) in [(2, false), (20, true)] {
+            let add_request =
+                |series: Series, index: u32| series.add_request(index / turn_length % 2 + 1, Duration::ZERO);
+            let series = (0..1000).fold(Series::default(), add_request);
+            assert_eq!(series.request_count >= MIN_SERIAL_COUNT, expected, "turn_length={turn_length}");
+        }
     }
 }

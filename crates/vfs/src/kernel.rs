@@ -59,8 +59,9 @@ pub trait Kernel {
     /// Makes the kernel ask for [`Vfs::get_control_attributes`](crate::Vfs::get_control_attributes). It can ignore them.
     fn refresh_attributes(&self, node: NodeId) -> ControlCall<()>;
 
-    /// Queues a write-back for each dirty page, and drops no page.
-    fn start_write_back(&self, node: NodeId) -> ControlCall<()>;
+    /// Queues a write-back for each dirty page, and drops no page. Returns whether the kernel has also waited for the replies to
+    /// all write-backs of the node.
+    fn start_write_back(&self, node: NodeId) -> ControlCall<bool>;
 
     /// Completes once the mount has answered the write-backs in `range`, which has at most 1 GiB. It can also wait for the
     /// inode lock, and for locked pages.

@@ -10,7 +10,7 @@
 //! | K1 | It takes the inode lock before a delegation is returned, so that no `write` or truncation is cut in two. It gives up on an append only if that waits for the grant of another file. |
 //! | K2 | To drop pages, it suspends fills and edits, and invalidates around the pages that waiting requests keep locked. It fails a read-ahead that keeps further pages locked. |
 //! | K3 | It waits for the write-backs in flight, which an invalidation does not do on older kernels. |
-//! | K4 | To collect stores, it starts the write-backs and applies K3. It outlasts a truncation, which blocks them. |
+//! | K4 | To collect stores, it starts the write-backs, and applies K3 unless the kernel has waited for them. It outlasts a truncation, which blocks them. |
 //! | K5 | After a change of size that the kernel does not apply itself, it sends the size until it reads it back. Attribute replies, locks and short fills wait for that. |
 //! | K6 | A direct write first applies K2 and K3 to its range. |
 //! | K7 | If pages can differ from the result of a cached write, it invalidates them, and until then ignores their stale bytes in write-backs. |

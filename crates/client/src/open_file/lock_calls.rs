@@ -91,12 +91,18 @@ impl Buffer {
         let group = self.get_locks();
         let is_self_granted = group.has_unstored_locks();
         let list_jobs = || &self.lock_state().handles.list_jobs(handle) | &[client.find_job()].into();
+        // The write order collects all stores. That saves a second collection if they are all required.
+        let mut requires_all_stores = !is_self_granted;
         if is_self_granted && is_exclusive {
-            client.collect_job_stores(&list_jobs(), &group.list_buffers()).await;
+            let (jobs, buffers) = (list_jobs(), group.list_buffers());
+            requires_all_stores = client.partition_mappings(&jobs, &buffers).1.is_empty();
+            if !requires_all_stores {
+                client.collect_job_stores(&jobs, &buffers).await;
+            }
         }
         let last_number = self.shared.counter.allocate_number();
         // Without a commit, nothing becomes visible that could depend on the stores of other jobs.
-        let collects_stores = || !is_self_granted || !client.list_savable_buffers().is_empty();
+        let collects_stores = || requires_all_stores || !client.list_savable_buffers().is_empty();
         let had_edits = self.lock_state().is_dirty();
         let is_writer =
             is_exclusive || self.lock_state().iter_batches().any(|batch| batch.uninformed_handles.contains(&handle));
@@ -118,7 +124,7 @@ impl Buffer {
         }
         match result {
             Err(error) if is_writer || error.is_outage() => Err(error),
-            _ if had_edits => self.check_not_fenced(),
+            _ if had_edits || is_exclusive && self.lock_state().is_dirty() => self.check_not_fenced(),
             _ => Ok(()),
         }
     }

@@ -394,14 +394,22 @@ impl Client {
         }
     }
 
+    /// Splits the buffers whose pages can become dirty into `locked_buffers` and the mappings of `jobs`, and the others.
+    pub(super) fn partition_mappings(
+        &self,
+        jobs: &Jobs,
+        locked_buffers: &[Rc<Buffer>],
+    ) -> (Vec<Rc<Buffer>>, Vec<Rc<Buffer>>) {
+        self.list_mapped_buffers().into_iter().partition(|buffer| {
+            locked_buffers.iter().any(|locked| locked.id == buffer.id)
+                || !buffer.lock_state().handles.list_mapping_jobs().is_disjoint(jobs)
+        })
+    }
+
     /// Turns the stores to `locked_buffers`, and to the mappings of `jobs`, into edits.
     pub(super) async fn collect_job_stores(&self, jobs: &Jobs, locked_buffers: &[Rc<Buffer>]) {
         self.wait_for_blocked_stores().await;
-        let mut mapped = self.list_mapped_buffers();
-        mapped.retain(|buffer| {
-            locked_buffers.iter().any(|locked| locked.id == buffer.id)
-                || !buffer.lock_state().handles.list_mapping_jobs().is_disjoint(jobs)
-        });
+        let (mapped, _) = self.partition_mappings(jobs, locked_buffers);
         join_all(mapped.iter().map(|buffer| buffer.collect_earlier_stores(false))).await;
     }
 

@@ -499,3 +499,19 @@ fn a_delegation_that_is_returned_late_is_no_conflict() {
         assert_eq!(join(calls, resume_process).await.0, (Ok(()), Ok(None)));
     });
 }
+
+#[test]
+fn an_unlock_collects_the_stores_of_its_file_once() {
+    run_test(1, async |fixture| {
+        let client = fixture.create_client(AUSTIN);
+        client.write_file(b"f", b"0").await.unwrap();
+        let mapped = MappedFile::open(&client, "f", OpenOptions::READ_WRITE).await;
+        let lock = crate::revival::LOCK;
+        mapped.file.try_lock(lock).await.and(mapped.store_byte(0, b'1').await).unwrap();
+        mapped.page.collection_count.take();
+        mapped.file.unlock_range(lock.owner, lock.range).await.unwrap();
+        assert_eq!(mapped.page.collection_count.get(), 1);
+        assert!(!mapped.file.has_unsaved_edits());
+        assert_eq!(fixture.create_client(AUSTIN).read_file(b"f").await.unwrap(), "1");
+    });
+}

@@ -19,6 +19,7 @@ pub struct Page {
     file: Weak<File>,
     bytes: RefCell<Option<Vec<u8>>>,
     is_dirty: Cell<bool>,
+    pub collection_count: Cell<usize>,
     pub inode_lock: Arc<Mutex<()>>,
 }
 
@@ -72,6 +73,7 @@ impl PageCache for Page {
 
     fn collect_stores(&self) -> LocalBoxFuture<'_, ()> {
         Box::pin(async {
+            self.collection_count.update(|count| count + 1);
             let dirty_bytes = self.bytes.borrow().clone().filter(|_| self.is_dirty.take());
             if let Some((file, bytes)) = self.file.upgrade().zip(dirty_bytes) {
                 file.write_back(0, &bytes).await.unwrap();

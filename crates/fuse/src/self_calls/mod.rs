@@ -45,6 +45,9 @@ use crate::wire::Responder;
 const CONTROL_DIRECTORY_NODE: NodeId = u64::MAX - 2;
 /// From this version on, a `read` that has waited for a page looks it up again.
 const FIRST_RECHECKING_VERSION: (u32, u32) = (6, 0);
+/// From this version on, a write-back uses no copy of the page, and so ends only with the reply. An earlier kernel that has
+/// this change only gets needless probes.
+const FIRST_AWAITING_VERSION: (u32, u32) = (6, 16);
 
 /// The kernel holds the inode lock until it gets this reply.
 struct WithheldReply(Option<Responder>);
@@ -236,10 +239,9 @@ impl Kernel for SelfCalls {
         })
     }
 
-    fn start_write_back(&self, node: NodeId) -> ControlCall<()> {
+    fn start_write_back(&self, node: NodeId) -> ControlCall<bool> {
         self.start_call(node, Access::Handle, |file| {
-            system_calls::start_write_back(file);
-            Ok(())
+            Ok(system_calls::start_write_back(file) && *KERNEL_VERSION >= FIRST_AWAITING_VERSION)
         })
     }
 

@@ -20,11 +20,11 @@ pub(super) fn read_size(file: BorrowedFd, sync_flag: libc::c_int) -> nix::Result
     read_status(file, sync_flag).map(|status| status.stx_size)
 }
 
-/// An error of the call is that of an earlier write-back, which the mount has reported itself.
-pub(super) fn start_write_back(file: BorrowedFd) {
+/// Returns whether the call has succeeded. An error is that of an earlier write-back, which the mount has reported itself.
+pub(super) fn start_write_back(file: BorrowedFd) -> bool {
     let flags = libc::SYNC_FILE_RANGE_WAIT_BEFORE | libc::SYNC_FILE_RANGE_WRITE | libc::SYNC_FILE_RANGE_WAIT_AFTER;
     // SAFETY: the call accesses no memory of this process.
-    unsafe { libc::sync_file_range(file.as_raw_fd(), 0, 0, flags) };
+    unsafe { libc::sync_file_range(file.as_raw_fd(), 0, 0, flags) == 0 }
 }
 
 /// A direct read waits for the write-backs in its range. It then fails with `EFAULT` for the null buffer, before any request.

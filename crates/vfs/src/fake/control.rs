@@ -88,10 +88,10 @@ impl Kernel for FakeKernel {
         })
     }
 
-    fn start_write_back(&self, node: NodeId) -> ControlCall<()> {
+    fn start_write_back(&self, node: NodeId) -> ControlCall<bool> {
         self.start_call(node, async |mount, inode| {
             inode.start_write_backs(&mount).await;
-            Ok(())
+            Ok(false)
         })
     }
 

@@ -200,7 +200,9 @@ impl Node {
             let write_backs = self.wait_for_write_backs(ALL_PAGES);
             if result.is_err() {
                 self.invalidate_range(ALL_PAGES).await;
-            } else if self.get_runtime().run_with_timeout(DIRTY_PAGE_TIMEOUT, write_backs).await.is_err() {
+            } else if result == Ok(false)
+                && self.get_runtime().run_with_timeout(DIRTY_PAGE_TIMEOUT, write_backs).await.is_err()
+            {
                 self.drop_all_pages().await;
             }
         };

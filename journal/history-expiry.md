@@ -1,5 +1,7 @@
 # History that expires without being rewritten
 
+**The CPU of an operation fell by 15%, to 306 µs. The targets of 250 µs and 10 GB are missed by these changes alone.**
+
 ## Problem
 
 After the [first changes](sustained-load.md), compaction still read each history row 2.3 times. In a profile of three sites under load, the engine had about 36% of
@@ -41,6 +43,19 @@ event loop's part and of the background's, in seconds.
 
 Computing the masks of the filters once for each read lowered their share of the replay's samples from 2.4% to 1.9%.
 
+## Five sites
+
+`metadata --rate 15000 --duration 65 --directories 20000 --shared-entries 30000` on tmpfs, in alternating runs on an idle 32-core machine, without and with all of these changes. All were verified.
+The stored sizes include the logs.
+
+| | Completed per second | Local p99, s | Visibility p99, s | CPU, µs | Stored near the end of the load, GiB | Stored afterwards, GiB | Calls without an outcome |
+|---|---|---|---|---|---|---|---|
+| Before | 13,820; 14,320; 14,950 | 4.9; 2.4; 0.54 | 6.3; 5.2; 3.8 | 386; 359; 333 | 14.9; 14.4; 13.5 | 10.2; 11.0; 11.6 | 2; 1; 0 |
+| After | 14,710; 14,970; 14,800 | 1.1; 0.22; 0.73 | 4.3; 2.1; 3.8 | 322; 298; 306 | 13.9; 11.2; 13.2 | 12.7; 12.6; 12.6 | 1; 0; 0 |
+
+Only the CPU, and the size afterwards, differ by more than the earlier build's runs do. That size is 15% larger, and its cause was not examined. A load of 65 s cannot show that the decay has ended.
+**The catch-up was not measured** with the new rules for installed runs and inboxes, which only tests of file counts cover.
+
 ## What failed
 
 - **A row cache of 1,024 slots**, which would stay in the processor's cache, read 9% more blocks and was not faster.
@@ -52,4 +67,4 @@ Computing the masks of the filters once for each read lowered their share of the
   section, and a second source for history reads. It was not built.
 - **Reads are cache misses.** A read of an unchanged row searches the active layer, a frozen one, the row cache and each filter, and then copies a block from the kernel. Each checkpoint empties the row cache.
 - **Each checkpoint folds the header of every changed directory,** which reads it from the engine.
-- The tables have twice as many files.
+- **Stored bytes.** Expired history stays until it is a third of all rows, and outputs below 4 MiB are not compressed. The tables also have twice as many files.

@@ -202,7 +202,7 @@ pub(crate) async fn purge_path_changes(state: Rc<NodeState>, store: Rc<Store>) {
             range = range.start_after(last_key);
             let mut writes = WriteBatch::default();
             rows.into_iter().for_each(|(key, _)| writes.push(Write::Delete { key }));
-            if transaction.commit(writes).await.is_err() {
+            if transaction.commit_after_job(writes).await.is_err() {
                 break;
             }
         }

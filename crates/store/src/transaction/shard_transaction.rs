@@ -9,7 +9,7 @@ use pandofs_transport::ShardId;
 use super::TransactionManager;
 use crate::shard::command::{Effects, TransactionId};
 use crate::shard::leader::Leader;
-use crate::transaction::table::Token;
+use crate::transaction::table::{Phase, Token};
 use crate::{LockId, LockMode, StoreError, WriteBatch};
 
 /// Dropping it releases its locks, unless its commit is proposed.
@@ -43,6 +43,22 @@ impl ShardTransaction<'_> {
     /// The committed rows. Never write to it.
     pub fn get_table(&self) -> &Table {
         &self.leader.table
+    }
+
+    /// Like [`Self::commit`], for rows that it has not locked and that a job can write too. It first waits for a job that can have its
+    /// timestamp, whose writes would otherwise be applied after this later commit. The transaction must hold no lock.
+    pub async fn commit_after_job(self, writes: WriteBatch) -> Result<(), StoreError> {
+        while let Some(job) = self.find_committing_job() {
+            self.leader.wait_for_transactions(vec![job]).await?;
+        }
+        self.commit(writes).await
+    }
+
+    fn find_committing_job(&self) -> Option<TransactionId> {
+        let transactions = self.leader.transactions.borrow();
+        let &job = transactions.locks.get_holders(LockId::JOB)?.1.first()?;
+        let participant = &transactions.participants[&job];
+        (participant.phase != Phase::Joined || participant.is_recalling).then_some(job)
     }
 
     /// Fails without an effect if the locks have expired.

@@ -64,7 +64,7 @@ fn calls_with_priority_do_not_stop_merges() {
     Simulation::run(0, async |simulation| {
         let cluster = start_catch_up(simulation, SECOND / 10).await;
         let run_client = async |client: Client| {
-            while count_merges(&cluster) < 11 {
+            while count_merges(&cluster) < 11 && client.transfer_count.get() < 100 {
                 let source = client.index % ACCOUNT_COUNT;
                 run_transfer(&cluster, &client, source, (source + 1) % ACCOUNT_COUNT).await;
             }

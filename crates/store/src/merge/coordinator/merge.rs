@@ -107,9 +107,8 @@ impl Coordinator {
         self.poller.directive.borrow_mut().cut_start = cut.through.clone();
         let mut job = self.start_job(JobKind::Merge, cut.shards.clone(), state).await?;
         job.point_changes.snapshot_events.clone_from(&cut.snapshot_events);
-        job.description.has_backlog = cut.is_partial();
+        job.steps.description.has_backlog = cut.is_partial();
         job.point_changes.marker_origins.clone_from(&cut.marker_origins);
-        job.run_step().await;
         // A poll of local shards and a failing job can both end without I/O, so retries must wait for the poll interval.
         if self.has_last_job_failed() {
             return job.finish().await;
@@ -117,6 +116,8 @@ impl Coordinator {
         if !cut.is_partial() {
             return self.finish_merge(job, start).await;
         }
+        self.poller.request_poll();
+        job.steps.run_first_data_step().await;
         let (result, next_poll) = join(job.finish(), self.plan_next_cut(&cut.through)).await;
         self.next_poll = next_poll;
         result
@@ -124,16 +125,15 @@ impl Coordinator {
 
     /// A merge that outlasts the poll interval is followed by the next at once, so it polls for that one during its commit.
     async fn finish_merge(&self, mut job: RunningJob, start: Duration) -> Result<JobTotals, StoreError> {
-        job.run_remaining_steps().await;
+        job.steps.run_remaining().await;
         if self.get_time() - start >= self.poller.get_interval() / 2 {
             self.poller.request_poll();
         }
         job.finish().await
     }
 
-    /// Makes the shards read and decode the cut that follows `after`. Returns the poll that gives that cut again.
+    /// Makes the shards plan the cut that follows `after`. Returns the poll that gives that cut again.
     async fn plan_next_cut(&self, after: &VersionVector) -> Option<Poll> {
-        self.poller.request_poll();
         let mut poll = self.poller.take_poll().await?;
         while poll.cut_start != *after {
             poll = self.poller.take_poll().await?;

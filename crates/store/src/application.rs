@@ -6,7 +6,10 @@ use pandofs_storage::{DeltaCombiner, HistoryTags, Table};
 use pandofs_transport::ShardId;
 use serde::{Deserialize, Serialize};
 
-use crate::{Attachment, ComputePool, JobAborted, JobStep, PendingChange, PendingValues, RemoteOperations, WriteBatch};
+use crate::{
+    Attachment, ComputePool, JobAborted, JobStep, PendingChange, PendingValues, RemoteOperations, Speculation,
+    WriteBatch,
+};
 
 /// A job is a site-wide transaction that the topology leader runs in steps. A site runs one job at a time.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -31,11 +34,17 @@ pub trait JobWorker {
         Box::pin(std::future::ready(Ok(())))
     }
 
+    /// Can follow [`Self::plan_cut`] on a data shard, while an earlier job is running. Step 0 must check what this has read against
+    /// [`JobStep::take_released_locks`]. It should use one thread of `pool`, because the earlier job needs the others.
+    fn speculate<'a>(&'a mut self, _speculation: Speculation, _pool: &'a ComputePool) -> LocalBoxFuture<'a, ()> {
+        Box::pin(std::future::ready(()))
+    }
+
     /// After step 0, a step runs only on the shards to which the previous step sent a message. The job commits after
     /// the first step that sends none.
     ///
-    /// Step 1 of a merge does not wait for a slow step 0 on the topology shard. It then runs twice on a data shard: with the
-    /// messages of the data shards, and with those of the topology shard.
+    /// Step 1 of a merge does not wait for a slow step 0 on another shard. It then runs twice on a data shard: with the messages of the
+    /// data shards that have finished, and with the rest, which include those of the topology shard.
     fn run_step<'a>(&'a mut self, step: &'a mut JobStep) -> LocalBoxFuture<'a, Result<(), JobAborted>>;
 }
 

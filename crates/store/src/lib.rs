@@ -39,6 +39,7 @@ pub use history::{
 };
 pub use merge::job::{JobAborted, JobCommit, JobStep};
 pub use merge::plan::{ComputePool, RemoteOperations};
+pub use merge::speculation::Speculation;
 pub use options::StoreOptions;
 pub use pandofs_storage::RowState;
 pub use pandofs_types::{LeaseKey, LeasePoll, LeaseWriter, LockId, LockMode, RequestId, SessionId, VersionVector};
@@ -58,4 +59,5 @@ pub use transaction::TransactionManager;
 pub use transaction::body::{Interrupt, Row, Transaction};
 pub use transaction::lock_set::LockSet;
 pub use transaction::pending::{PendingValueUnknown, PendingValues};
+pub use transaction::release_log::ReleasedLocks;
 pub use transaction::shard_transaction::ShardTransaction;

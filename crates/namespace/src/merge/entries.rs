@@ -1,6 +1,6 @@
 //! Steps 1 and 3 of a merge on a data shard: names are assigned, and headers updated.
 //!
-//! Step 1 can run twice, for files and then for directories. Names depend only on the final claims, so the result is the same.
+//! Step 1 can run twice, each time with the messages of some shards. Names depend only on the final claims, so the result is the same.
 
 use std::collections::BTreeMap;
 use std::mem;

@@ -10,6 +10,7 @@
 
 use std::collections::BTreeMap;
 use std::mem;
+use std::sync::Arc;
 
 use pandofs_crdt::{
     AccessRegister, Change, FOREIGN_WRITER_BIT, FileChange, FileRecord, Inode, Link, Operation, OperationContext,
@@ -39,8 +40,9 @@ use crate::writes::{write_directory_access_race, write_header};
 pub(super) type OperationContexts = HashMap<(Inode, Timestamp), OperationContext>;
 
 /// Step 0 on a data shard.
+#[derive(Clone)]
 pub(super) struct FileRelocations {
-    contexts: OperationContexts,
+    contexts: Arc<OperationContexts>,
     /// For the links of formats 1 to 3, which have none.
     default_context: OperationContext,
     /// The files that the cut links or moves, and that can have unsaved edits.
@@ -58,7 +60,7 @@ pub(super) struct FileRelocations {
 }
 
 impl FileRelocations {
-    pub fn new(state: &NodeState, shard: ShardId, operations: &[Operation], contexts: OperationContexts) -> Self {
+    pub fn new(state: &NodeState, shard: ShardId, operations: &[Operation], contexts: Arc<OperationContexts>) -> Self {
         let links = operations.iter().filter(|each| matches!(each.change, Change::File(FileChange::Link { .. })));
         let edited_files =
             links.map(|each| each.inode).filter(|&inode| state.file_leaders.is_edited(shard, inode)).collect();
@@ -76,6 +78,11 @@ impl FileRelocations {
             raced_names: BTreeMap::new(),
             site: state.create_stamp(0).timestamp.origin,
         }
+    }
+
+    /// Whether both were created from the same state of the shard.
+    pub fn has_same_state(&self, other: &Self) -> bool {
+        self.default_context.merged == other.default_context.merged && self.edited_files == other.edited_files
     }
 
     pub fn apply_operation(&mut self, record: &mut FileRecord, operation: &Operation) {

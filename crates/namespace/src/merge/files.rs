@@ -4,6 +4,7 @@
 //! operation is ignored where the record is purged, and has no visible effect where it is not.
 
 use std::mem;
+use std::sync::Arc;
 
 use bytes::Bytes;
 use pandofs_crdt::{
@@ -12,11 +13,14 @@ use pandofs_crdt::{
 };
 use pandofs_runtime::hash::mix_bits;
 use pandofs_storage::KeyRange;
-use pandofs_store::{ComputePool, JobAborted, JobStep, LockId, LockMode, LockSet, RemoteOperations, Row, WriteBatch};
+use pandofs_store::{
+    ComputePool, JobAborted, JobStep, LockId, LockMode, LockSet, RemoteOperations, Row, Speculation, WriteBatch,
+};
 use pandofs_transport::ShardId;
 
 use super::NotPrefetched;
 use super::exposure::{FileRelocations, OperationContexts};
+use super::file_drafts::Drafts;
 use super::inherited_access::merge_inherited_access;
 use super::message::{DecodedCut, HeaderDeltas, Outbox};
 use super::move_log::append_moves;
@@ -35,6 +39,48 @@ pub(super) async fn plan_operations(items: Vec<RemoteOperations>, pool: &Compute
     pool.run_computations(parts).await.into_iter().collect()
 }
 
+/// Runs on one thread at a time.
+pub(super) async fn draft_plans(
+    state: &NodeState,
+    shard: ShardId,
+    plans: &mut Vec<Plan>,
+    speculation: Speculation,
+    pool: &ComputePool,
+) {
+    let horizon = state.get_stable_timestamps(shard).horizon;
+    let parts = Vec::from_iter(mem::take(plans).into_iter().map(|plan| (plan.create_relocations(state, shard), plan)));
+    let draft_plan = move |(relocations, mut plan): (FileRelocations, Plan)| {
+        let create_output = || Output::new(speculation.get_timestamp(), horizon, relocations.clone());
+        plan.drafts = Drafts::create(&plan.operations, create_output, &speculation);
+        Plan { draft_relocations: Some(relocations), ..plan }
+    };
+    *plans = pool.run_computations([move || parts.into_iter().map(draft_plan).collect()]).await.remove(0);
+}
+
+/// Leaves each plan with its valid drafts, and with the operations on all other records. The job must hold the locks of all.
+async fn validate_drafts(
+    step: &mut JobStep,
+    mut parts: Vec<(Plan, FileRelocations)>,
+) -> Result<Vec<(Plan, FileRelocations)>, JobAborted> {
+    let released = step.take_released_locks().map(Arc::new);
+    for (plan, relocations) in &mut parts {
+        if released.is_none() || plan.draft_relocations.take().is_none_or(|each| !each.has_same_state(relocations)) {
+            step.drop_in_background(mem::take(&mut plan.drafts));
+        }
+    }
+    let Some(released) = released.filter(|_| parts.iter().any(|(plan, _)| !plan.drafts.is_empty())) else {
+        return Ok(parts);
+    };
+    let validations = parts.into_iter().map(|(mut plan, relocations)| {
+        let released = released.clone();
+        move || {
+            plan.drafts.validate(&released, &mut plan.operations);
+            (Plan { keys: list_keys(&plan.operations), ..plan }, relocations)
+        }
+    });
+    step.run_computations(validations).await
+}
+
 /// Returns the writes of the step if a later one can restrict a file.
 pub(super) async fn apply_plans(
     state: &NodeState,
@@ -45,11 +91,15 @@ pub(super) async fn apply_plans(
     step.lock_sets(plans.iter_mut().map(|plan| mem::take(&mut plan.locks))).await?;
     let narrowings = Vec::from_iter(plans.iter_mut().flat_map(|plan| mem::take(&mut plan.narrowings)));
     let (timestamp, horizon) = (step.generate_timestamp(), state.get_stable_timestamps(shard).horizon);
-    let parts = plans.into_iter().map(|Plan { operations, keys, headers, contexts, .. }| {
-        let mut outbox = Outbox::with_headers(state, shard, headers);
-        let mut output = Output::new(timestamp, horizon, FileRelocations::new(state, shard, &operations, contexts));
+    let relocations = Vec::from_iter(plans.iter().map(|plan| plan.create_relocations(state, shard)));
+    let parts = validate_drafts(step, plans.into_iter().zip(relocations).collect()).await?;
+    let parts = parts.into_iter().map(|(Plan { operations, keys, headers, drafts, .. }, relocations)| {
+        let (mut outbox, mut output) =
+            (Outbox::with_headers(state, shard, headers), Output::new(timestamp, horizon, relocations));
         (keys, move |values| {
-            (output.apply_prefetched(&operations, values, &mut outbox), output, outbox.encode_messages())
+            let send = &mut |change| outbox.add_claim_change(change);
+            let (deferred, drafted) = (output.apply_prefetched(&operations, values, send), drafts.into_outputs(send));
+            (deferred, output, drafted, outbox.encode_messages())
         })
     });
     let (mut outbox, mut discarded_moves) = (Outbox::new(state, shard), Vec::new());
@@ -57,14 +107,19 @@ pub(super) async fn apply_plans(
     if !narrowings.is_empty() {
         outbox.get_message(ShardId::TOPOLOGY).narrowings = narrowings;
     }
-    let mut has_relocations = false;
-    for (deferred, mut output, messages) in step.compute_from_rows(parts).await? {
+    let (mut has_relocations, mut outputs) = (false, Vec::new());
+    for (deferred, mut output, drafted, messages) in step.compute_from_rows(parts).await? {
         for operations in group_by_record(&deferred) {
             step.yield_if_due().await?;
             let load = || load_record(operations, &mut step.get_table());
             let Ok(stored) = if needs_read(operations) { load() } else { Ok(None) };
-            output.apply_record(stored, operations, &mut outbox);
+            output.apply_record(stored, operations, &mut |change| outbox.add_claim_change(change));
         }
+        step.send_all(messages);
+        outputs.extend(drafted.into_iter().chain([output]));
+    }
+    for mut output in outputs {
+        step.yield_if_slice_ended().await?;
         step.lock_all(output.changed_copies.into_iter().map(|copy| (get_file_lock(copy), LockMode::Exclusive))).await?;
         output.totals.write_rows(&mut |write| output.writes.push(write));
         writes.append(output.writes);
@@ -73,7 +128,6 @@ pub(super) async fn apply_plans(
         }
         inherited_access.extend(output.inherited_access);
         output.touches.write_rows(step);
-        step.send_all(messages);
         has_relocations |= output.relocations.send_relocations(state, step, &mut outbox).await?;
         discarded_moves.extend(output.discarded_moves);
     }
@@ -104,8 +158,11 @@ pub(super) struct Plan {
     /// The `File` row of each record that [`needs_read`].
     keys: Vec<Bytes>,
     headers: HeaderDeltas,
-    contexts: OperationContexts,
+    contexts: Arc<OperationContexts>,
     narrowings: Vec<PathChange>,
+    drafts: Drafts,
+    /// What the outputs of `drafts` have started with.
+    draft_relocations: Option<FileRelocations>,
 }
 
 impl Plan {
@@ -117,13 +174,21 @@ impl Plan {
         operations.retain(|operation| matches!(operation.change, Change::File(_)));
         let locks = Vec::from_iter(group_by_record(&operations).map(|operations| get_file_lock(operations[0].inode)));
         let locks = locks.into_iter().map(|lock| (lock, LockMode::Exclusive)).collect();
-        let existing = group_by_record(&operations).filter(|operations| needs_read(operations));
-        let keys = existing.map(|operations| RowKey::File(operations[0].inode).encode()).collect();
-        Ok(Self { operations, locks, keys, headers, contexts, narrowings })
+        let (keys, contexts, drafts) = (list_keys(&operations), Arc::new(contexts), Drafts::default());
+        Ok(Self { operations, locks, keys, headers, contexts, narrowings, drafts, draft_relocations: None })
+    }
+
+    fn create_relocations(&self, state: &NodeState, shard: ShardId) -> FileRelocations {
+        FileRelocations::new(state, shard, &self.operations, self.contexts.clone())
     }
 }
 
-fn group_by_record(operations: &[Operation]) -> impl Iterator<Item = &[Operation]> {
+fn list_keys(operations: &[Operation]) -> Vec<Bytes> {
+    let existing = group_by_record(operations).filter(|operations| needs_read(operations));
+    existing.map(|operations| RowKey::File(operations[0].inode).encode()).collect()
+}
+
+pub(super) fn group_by_record(operations: &[Operation]) -> impl Iterator<Item = &[Operation]> {
     operations.chunk_by(|left, right| left.inode == right.inode)
 }
 
@@ -139,6 +204,14 @@ fn load_record<S: RangeSource>(operations: &[Operation], source: &mut S) -> Resu
         record.add_rows(Selection::from_operations(record, operations).read_rows(inode, record, source)?);
     }
     Ok(record)
+}
+
+/// Like [`load_record`], if that needs at most the `File` row, which `read_row` returns.
+pub(super) fn read_record(
+    operations: &[Operation],
+    read_row: impl FnOnce() -> Option<Bytes>,
+) -> Result<Option<FileRecord>, NotPrefetched> {
+    if needs_read(operations) { load_record(operations, &mut PrefetchedRow(read_row())) } else { Ok(None) }
 }
 
 /// The value of a record's `File` row, which is the first that [`load_record`] reads.
@@ -162,7 +235,7 @@ impl RangeSource for PrefetchedRow {
     }
 }
 
-struct Output {
+pub(super) struct Output {
     /// Extended attributes that were removed before this timestamp are forgotten.
     xattr_horizon: u64,
     writes: WriteBatch,
@@ -201,20 +274,24 @@ impl Output {
         &mut self,
         operations: &[Operation],
         values: Vec<Option<Bytes>>,
-        outbox: &mut Outbox,
+        send: &mut impl FnMut(ClaimChange),
     ) -> Vec<Operation> {
-        let (mut rows, mut deferred) = (values.into_iter().map(PrefetchedRow), Vec::new());
+        let (mut values, mut deferred) = (values.into_iter(), Vec::new());
         for operations in group_by_record(operations) {
-            let mut load = || load_record(operations, &mut rows.next().expect("the row was read"));
-            match if needs_read(operations) { load() } else { Ok(None) } {
-                Ok(stored) => self.apply_record(stored, operations, outbox),
+            match read_record(operations, || values.next().expect("the row was read")) {
+                Ok(stored) => self.apply_record(stored, operations, send),
                 Err(NotPrefetched) => deferred.extend_from_slice(operations),
             }
         }
         deferred
     }
 
-    fn apply_record(&mut self, stored: Option<FileRecord>, operations: &[Operation], outbox: &mut Outbox) {
+    pub fn apply_record(
+        &mut self,
+        stored: Option<FileRecord>,
+        operations: &[Operation],
+        send: &mut impl FnMut(ClaimChange),
+    ) {
         let inode = operations[0].inode;
         let creates_record = matches!(
             operations[0].change,
@@ -246,6 +323,6 @@ impl Output {
         let copies = write_file(inode, summary, &record, &mut self.totals, &mut |write| self.writes.push(write));
         self.changed_copies.extend(copies);
         diff_claims(old_claims, record.list_claims(inode), &mut self.claim_changes);
-        self.claim_changes.drain(..).for_each(|change| outbox.add_claim_change(change));
+        self.claim_changes.drain(..).for_each(send);
     }
 }

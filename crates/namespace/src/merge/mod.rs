@@ -22,6 +22,7 @@ mod entries;
 mod entry_source;
 mod evaluation;
 mod exposure;
+mod file_drafts;
 mod files;
 mod inherited_access;
 mod merged_tree;
@@ -35,7 +36,7 @@ use std::mem;
 use std::rc::Rc;
 
 use pandofs_runtime::{LocalBoxFuture, count};
-use pandofs_store::{ComputePool, JobAborted, JobStep, JobWorker, RemoteOperations, WriteBatch};
+use pandofs_store::{ComputePool, JobAborted, JobStep, JobWorker, RemoteOperations, Speculation, WriteBatch};
 use pandofs_transport::ShardId;
 
 pub(crate) use self::departures::{check_local_changes, has_many_unchecked_changes};
@@ -113,6 +114,10 @@ impl JobWorker for MergeWorker {
             }
             Ok(())
         })
+    }
+
+    fn speculate<'a>(&'a mut self, speculation: Speculation, pool: &'a ComputePool) -> LocalBoxFuture<'a, ()> {
+        Box::pin(files::draft_plans(&self.state, self.shard, &mut self.plans, speculation, pool))
     }
 
     fn run_step<'a>(&'a mut self, step: &'a mut JobStep) -> LocalBoxFuture<'a, Result<(), JobAborted>> {

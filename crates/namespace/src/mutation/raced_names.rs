@@ -23,7 +23,7 @@ use crate::service::NamespaceService;
 const MAX_SAVE_TIME: Duration = Duration::from_secs(600);
 
 /// Which of the two calls this site has made.
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub enum NameRace {
     OwnWrite(RacedName),
     /// With the site of the write.

@@ -16,6 +16,7 @@ mod histories;
 mod large_records;
 mod large_unions;
 mod moves;
+mod overlapped_merges;
 mod predecessors;
 mod scenarios;
 mod session;

@@ -26,6 +26,7 @@ use super::plan::{ComputePool, Interval};
 use super::staging::Staging;
 use crate::shard::command::{Effects, TransactionId};
 use crate::shard::leader::Leader;
+use crate::transaction::release_log::{ReleaseLog, ReleasedLocks};
 use crate::transaction::table::Token;
 
 use crate::flow_control::time_slice::TimeSlice;
@@ -97,6 +98,7 @@ pub struct JobStep {
     progress_time: Rc<Cell<Duration>>,
     /// What [`Self::read_rows`] may still return. `None` once that is exceeded.
     readable_bytes: Option<usize>,
+    release_log: Option<Rc<ReleaseLog>>,
 }
 
 impl JobStep {
@@ -145,6 +147,12 @@ impl JobStep {
 
     pub async fn lock_set(&mut self, set: LockSet) -> Result<(), JobAborted> {
         self.lock_sets([set]).await
+    }
+
+    /// The locks that were released since [`JobWorker::speculate`] started. `None` if that did not run, and after the first call. The job
+    /// must hold each lock that it looks up in the result.
+    pub fn take_released_locks(&mut self) -> Option<ReleasedLocks> {
+        self.release_log.take().map(|log| log.locks.take())
     }
 
     pub fn holds_lock(&self, lock: LockId, least_mode: LockMode) -> bool {
@@ -381,7 +389,7 @@ pub(crate) type Epoch = (u64, u64);
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) struct Round {
     pub step_index: u32,
-    /// False if the topology shard is still in the previous step, and its messages follow in a further round.
+    /// False if another shard is still in the previous step, and its messages follow in a further round.
     pub is_last_of_step: bool,
 }
 
@@ -500,6 +508,7 @@ impl Merges {
         let mut input_bytes = messages.iter().map(|(_, message)| message.len()).sum();
         let progress_time = leader.update_job(job.id, |state| state.progress_time.clone())?;
         progress_time.set(Duration::MAX);
+        let (mut release_log, mut read_bytes) = (None, 0);
         let mut worker = match leader.update_job(job.id, |state| state.worker.take())? {
             Some(worker) => worker,
             None if index == 0 && job.kind == JobKind::Merge => {
@@ -510,6 +519,7 @@ impl Merges {
                     if leader.shard == ShardId::TOPOLOGY { plan.operation_count } else { 0 }
                 );
                 (totals.call_counts, input_bytes) = (plan.call_counts, plan.input_bytes);
+                (release_log, read_bytes) = (plan.release_log, plan.read_bytes);
                 plan.worker
             }
             None => self.shards.get_application().create_worker(leader.shard, job.kind),
@@ -534,7 +544,8 @@ impl Merges {
             pool: self.shards.create_pool(input_bytes),
             lock_wait_time: Duration::ZERO,
             progress_time,
-            readable_bytes: Some(job.read_limit.filter(|_| index == 0).unwrap_or(usize::MAX)),
+            readable_bytes: job.read_limit.filter(|_| index == 0).unwrap_or(usize::MAX).checked_sub(read_bytes),
+            release_log,
         };
         // All other shards wait for the topology shard.
         step.pool.is_background &= leader.shard != ShardId::TOPOLOGY;

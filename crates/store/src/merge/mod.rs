@@ -8,6 +8,7 @@ pub(crate) mod plan;
 pub(crate) mod poll;
 pub(crate) mod run_threshold;
 mod runs;
+pub(crate) mod speculation;
 mod staging;
 pub(crate) mod unmerged;
 

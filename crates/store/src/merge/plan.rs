@@ -1,17 +1,22 @@
-//! The part of a merge that depends on nothing but its cut. In a backlog, it runs while the previous merge commits.
+//! The part of a merge that needs no lock. In a backlog, it runs beside the previous merge, and ends with a [`Speculation`].
 
 use std::rc::Rc;
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+use std::time::Duration;
 
 use bytes::Bytes;
 use futures_util::future::join_all;
 use pandofs_runtime::{SharedRuntime, count, probe};
-use pandofs_transport::SiteId;
+use pandofs_transport::{ShardId, SiteId};
 use tokio::sync::oneshot;
 
 use super::Merges;
 use super::job::CallCounts;
+use super::speculation::{Speculation, SpeculationProgress};
 use crate::replication::log::{EncodedSegment, read_rows};
 use crate::shard::leader::Leader;
+use crate::transaction::release_log::ReleaseLog;
 use crate::{JobAborted, JobKind, JobWorker, Shards, VersionVector};
 
 /// A job gets one more thread on a shard at each of these multiples of [`crate::StoreOptions::min_offloaded_bytes`]. An
@@ -22,6 +27,9 @@ const MIN_BACKGROUND_BYTES: usize = 256 << 10;
 
 /// The event loop reads about this much of a cut in one turn.
 const READ_SLICE_BYTES: usize = 512 << 10;
+
+/// A plan that no merge takes is dropped after this time, because it holds a log that grows and the watermark of the site.
+const PLAN_LIFETIME: Duration = Duration::from_secs(10);
 
 /// The operations after the first vector, up to the second.
 pub(crate) type Interval = (VersionVector, VersionVector);
@@ -68,9 +76,23 @@ pub(super) struct Plan {
     pub call_counts: CallCounts,
     pub operation_count: usize,
     pub input_bytes: usize,
+    /// Set if the worker has speculated.
+    pub release_log: Option<Rc<ReleaseLog>>,
+    /// What it has read then.
+    pub read_bytes: usize,
 }
 
-pub(crate) struct NextPlan(Interval, oneshot::Receiver<Result<Plan, JobAborted>>);
+pub(crate) struct NextPlan {
+    interval: Interval,
+    receiver: oneshot::Receiver<Result<Plan, JobAborted>>,
+    progress: Arc<SpeculationProgress>,
+}
+
+impl Drop for NextPlan {
+    fn drop(&mut self) {
+        self.progress.is_stopped.store(true, Ordering::Relaxed);
+    }
+}
 
 impl Shards {
     pub(super) fn create_pool(&self, input_bytes: usize) -> ComputePool {
@@ -84,22 +106,57 @@ impl Shards {
 impl Merges {
     /// Replaces the plan that `leader` keeps for the next merge.
     pub(super) fn start_planning(&self, leader: &Rc<Leader>, interval: Interval) {
-        let (sender, receiver) = oneshot::channel();
-        let (shards, shard_leader, planned) = (self.shards.clone(), leader.clone(), interval.clone());
-        leader.runtime.spawn(async move { drop(sender.send(create_plan(&shards, &shard_leader, &planned).await)) });
-        leader.next_plan.replace(Some(NextPlan(interval, receiver)));
+        let ((sender, receiver), progress) = (oneshot::channel(), Arc::<SpeculationProgress>::default());
+        leader.next_plan.replace(Some(NextPlan { interval: interval.clone(), receiver, progress: progress.clone() }));
+        let (shards, weak_leader, runtime) = (self.shards.clone(), Rc::downgrade(leader), leader.runtime.clone());
+        leader.runtime.spawn(async move {
+            if let Some(leader) = weak_leader.upgrade() {
+                drop(sender.send(plan_ahead(&shards, &leader, &interval, &progress).await));
+            }
+            runtime.sleep(PLAN_LIFETIME).await;
+            if let Some(leader) = weak_leader.upgrade() {
+                leader.next_plan.borrow_mut().take_if(|plan| Arc::ptr_eq(&plan.progress, &progress));
+            }
+        });
     }
 
     pub(super) async fn take_plan(&self, leader: &Leader, interval: &Interval) -> Result<Plan, JobAborted> {
-        match leader.next_plan.take().filter(|NextPlan(planned, _)| planned == interval) {
-            Some(NextPlan(_, receiver)) => {
+        match leader.next_plan.take().filter(|plan| plan.interval == *interval) {
+            Some(mut plan) => {
                 probe!("store.cut_planned_ahead");
                 count!("merges.planned_ahead");
-                receiver.await.unwrap_or(Err(JobAborted))
+                plan.progress.is_stopped.store(true, Ordering::Relaxed);
+                (&mut plan.receiver).await.unwrap_or(Err(JobAborted))
             }
             None => create_plan(&self.shards, leader, interval).await,
         }
     }
+}
+
+impl Leader {
+    /// Drops the next plan if a merge that had no step 0 on this shard has gone beyond its start.
+    pub(super) fn drop_outdated_plan(&self, merged: &VersionVector) {
+        self.next_plan.borrow_mut().take_if(|plan| !plan.interval.0.covers(merged));
+    }
+}
+
+async fn plan_ahead(
+    shards: &Shards,
+    leader: &Leader,
+    interval: &Interval,
+    progress: &Arc<SpeculationProgress>,
+) -> Result<Plan, JobAborted> {
+    let mut plan = create_plan(shards, leader, interval).await?;
+    leader.check_active().map_err(|_| JobAborted)?;
+    let pool = shards.create_pool(plan.input_bytes);
+    // On the event loop, it would only delay the running merge.
+    if leader.shard != ShardId::TOPOLOGY && pool.thread_count > 0 && !progress.is_stopped.load(Ordering::Relaxed) {
+        let byte_limit = shards.options.large_cut_factor * shards.options.merge_write_budget;
+        let (speculation, release_log) = Speculation::start(leader, byte_limit, progress.clone());
+        plan.worker.speculate(speculation, &pool).await;
+        (plan.release_log, plan.read_bytes) = (Some(release_log), progress.read_bytes.load(Ordering::Relaxed));
+    }
+    Ok(plan)
 }
 
 async fn create_plan(shards: &Shards, leader: &Leader, interval: &Interval) -> Result<Plan, JobAborted> {
@@ -115,7 +172,7 @@ async fn create_plan(shards: &Shards, leader: &Leader, interval: &Interval) -> R
     leader.check_active().map_err(|_| JobAborted)?;
     let mut worker = shards.get_application().create_worker(leader.shard, JobKind::Merge);
     worker.plan_cut(operations, &pool).await?;
-    Ok(Plan { worker, call_counts, operation_count, input_bytes })
+    Ok(Plan { worker, call_counts, operation_count, input_bytes, release_log: None, read_bytes: 0 })
 }
 
 fn list_origins((after, through): &Interval) -> impl Iterator<Item = SiteId> {

@@ -213,6 +213,7 @@ impl Merges {
         let call_rate = directive.call_rates.get(leader.shard.to_index()).copied();
         leader.admission.set_limit(leader.runtime.get_monotonic_time(), call_rate);
         streams.continuity.forget_peers(&directive.retirements);
+        leader.drop_outdated_plan(&directive.merged);
         let previous = streams.directive.replace(directive.clone());
         if previous.is_verified != directive.is_verified || previous.relays != directive.relays {
             streams.get_log(self.shards.site).changed.notify_waiters();
@@ -255,9 +256,11 @@ impl Merges {
 
     fn create_report(&self, leader: &Leader, directive: &Directive, commits: CommitReport) -> ShardReport {
         let now = leader.runtime.get_monotonic_time();
+        // The timestamp of a speculation must not become stable before its job has committed.
+        let speculation_start = leader.transactions.borrow().release_logs.find_first_start().unwrap_or(u64::MAX);
         let mut report = ShardReport {
             published: self.shards.get_replica(leader.shard).borrow().marks.published,
-            watermark: leader.streams.get_log(self.shards.site).available.get(),
+            watermark: leader.streams.get_log(self.shards.site).available.get().min(speculation_start - 1),
             needs_maintenance: self.shards.get_application().needs_maintenance(leader.shard),
             demand: leader.admission.take_demand(now),
             is_checkpoint_overdue: self.shards.consensus.is_checkpoint_overdue(),

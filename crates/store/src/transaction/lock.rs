@@ -6,6 +6,7 @@
 use std::collections::hash_map::Entry;
 use std::num::NonZeroU64;
 use std::slice::SliceIndex;
+use std::sync::Arc;
 
 use bytes::Bytes;
 use pandofs_runtime::HashMap;
@@ -88,7 +89,7 @@ pub(crate) enum Acquisition {
 
 struct PublishedSets {
     owner: TransactionId,
-    sets: Vec<LockSet>,
+    sets: Vec<Arc<LockSet>>,
     /// Those of their locks that have got an entry since the publication.
     entered_locks: Vec<LockId>,
 }
@@ -119,10 +120,10 @@ impl LockTable {
         let published =
             self.published.get_or_insert(PublishedSets { owner, sets: Vec::new(), entered_locks: Vec::new() });
         assert_eq!(published.owner, owner, "two jobs publish lock sets");
-        published.sets.push(set);
+        published.sets.push(Arc::new(set));
     }
 
-    pub fn get_sets(&self, owner: TransactionId) -> &[LockSet] {
+    pub fn get_sets(&self, owner: TransactionId) -> &[Arc<LockSet>] {
         self.published.as_ref().filter(|published| published.owner == owner).map_or(&[], |published| &published.sets)
     }
 

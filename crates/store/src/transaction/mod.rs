@@ -9,6 +9,7 @@ mod orphans;
 pub(crate) mod participant;
 pub(crate) mod pending;
 mod priority;
+pub(crate) mod release_log;
 mod repetitions;
 pub(crate) mod session;
 pub(crate) mod shard_transaction;

@@ -9,6 +9,7 @@ use crate::merge::job::{Epoch, JobState};
 use crate::shard::command::TransactionId;
 use crate::transaction::lock::{Acquisition, LockList, LockTable};
 use crate::transaction::orphans::Coordinator;
+use crate::transaction::release_log::ReleaseLogs;
 use crate::{LockId, LockMode};
 
 /// Proves that a transaction has been registered without interruption, so that it still holds its locks.
@@ -48,6 +49,7 @@ pub(crate) struct Participant {
 pub(crate) struct TransactionTable {
     pub participants: HashMap<TransactionId, Participant>,
     pub locks: LockTable,
+    pub release_logs: ReleaseLogs,
     /// The newest job that has joined.
     pub job: Option<TransactionId>,
     pub epoch: Epoch,
@@ -57,6 +59,7 @@ pub(crate) struct TransactionTable {
 impl TransactionTable {
     pub fn release_locks(&mut self, id: TransactionId) {
         if let Some(participant) = self.participants.get_mut(&id) {
+            self.release_logs.record_release(&participant.locks, self.locks.get_sets(id));
             std::mem::take(&mut participant.locks).iterate().for_each(|(lock, _)| self.locks.release(lock, id));
             self.locks.release_sets(id);
             participant.watchers.clear();

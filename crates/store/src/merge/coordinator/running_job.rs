@@ -71,7 +71,13 @@ impl Coordinator {
             state,
             published_event: None,
             has_steps: !shards.is_empty(),
-            steps: Steps::new((self.merges.clone(), self.leader.clone()), description, token, shards, self.step_timeout),
+            steps: Steps::new(
+                (self.merges.clone(), self.leader.clone()),
+                description,
+                token,
+                shards,
+                self.step_timeout,
+            ),
         })
     }
 

@@ -172,7 +172,8 @@ impl Steps {
         let (job, token) = (self.description.clone(), self.tokens.get(&shard).copied());
         let call = self.merges.clone().call_step(shard, StepRequest { job, token, round, batches }, self.timeout);
         self.replies.push(Box::pin(call));
-        let earlier = self.finished.iter().filter(|each| each.round.step_index < round.step_index || each.shard == shard);
+        let earlier =
+            self.finished.iter().filter(|each| each.round.step_index < round.step_index || each.shard == shard);
         let earlier_work_time = earlier.map(|each| each.work_time).max().unwrap_or_default();
         let started_at = self.leader.runtime.get_monotonic_time();
         self.running.insert(shard, RunningRound { round, started_at, earlier_work_time });
@@ -212,7 +213,9 @@ impl Steps {
 /// Counts how long the steps of a merge took, and for how long it waited for the topology shard, and for half, 90% and all of the data
 /// shards. `finished` is in the order of the replies.
 fn count_times(finished: &[FinishedRound]) {
-    let (Some(start), Some(last)) = (finished.iter().map(|each| each.started_at).min(), finished.last()) else { return };
+    let (Some(start), Some(last)) = (finished.iter().map(|each| each.started_at).min(), finished.last()) else {
+        return;
+    };
     let find_end = |step_index| {
         finished.iter().rfind(|each| each.round.step_index <= step_index).map_or(start, |each| each.ended_at)
     };

@@ -18,6 +18,7 @@ mod table;
 
 use std::cell::{Cell, RefCell};
 use std::rc::Rc;
+use std::sync::Arc;
 use std::time::Duration;
 
 use pandofs_runtime::{LocalBoxFuture, probe};
@@ -145,7 +146,7 @@ impl Leader {
                 return;
             }
             participant.is_recalling = true;
-            let list_leased_locks = |set| self.leases.table.borrow().list_leased_locks(set);
+            let list_leased_locks = |set: &Arc<_>| self.leases.table.borrow().list_leased_locks(set);
             let set_locks = Vec::from_iter(transactions.locks.get_sets(id).iter().flat_map(list_leased_locks));
             let locks = participant.locks.iterate().chain(set_locks);
             let writer = effects.author.as_ref().and_then(|each| each.lease_writer.as_ref());

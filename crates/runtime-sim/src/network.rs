@@ -133,8 +133,8 @@ impl Process {
         sender: Option<oneshot::Sender<Reply>>,
     ) {
         self.0.world.executor.record_trace((payload.len() as u64) << 8 | service as u64);
-        let caller = self.clone();
-        self.transmit(&callee.clone(), connection, service, payload.len(), move || {
+        let (caller, receiver, byte_count) = (self.clone(), callee.clone(), payload.len());
+        let serve = move || {
             callee.charge_request();
             let handler = callee.0.handlers.borrow().get(&(connection.callee_loop_index, service)).cloned();
             let mut reply_path = ReplyPath { caller, callee, connection, service, sender };
@@ -143,6 +143,13 @@ impl Process {
             reply_path.caller.duplicate_request(&reply_path.callee, &handler, &payload);
             let responder: Responder = Box::new(move |reply| reply_path.send_reply(reply));
             handler(Request { caller, payload, responder });
+        };
+        self.transmit(&receiver.clone(), connection, service, byte_count, move || {
+            let (executor, delay) = (&receiver.0.world.executor, receiver.0.request_delay.get());
+            match delay.is_zero() || service == Service::Raft {
+                true => serve(),
+                false => executor.schedule_action(receiver.0.id, executor.get_time() + delay, serve),
+            }
         });
     }
 

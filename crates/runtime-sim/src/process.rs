@@ -40,6 +40,7 @@ pub(crate) struct ProcessData {
     maximum_blocking_delay: Cell<Duration>,
     clock_offset_nanos: Cell<i64>,
     request_cost: Cell<Duration>,
+    pub request_delay: Cell<Duration>,
     busy_time: Cell<Duration>,
 }
 
@@ -58,6 +59,7 @@ impl Process {
             maximum_blocking_delay: Cell::new(DEFAULT_BLOCKING_DELAY),
             clock_offset_nanos: Cell::new(0),
             request_cost: Cell::default(),
+            request_delay: Cell::default(),
             busy_time: Cell::default(),
         }));
         world.processes.borrow_mut().push(process.clone());
@@ -133,6 +135,11 @@ impl Process {
     /// Each received request adds `cost` to the busy time that the process reports. It delays nothing.
     pub fn set_request_cost(&self, cost: Duration) {
         self.0.request_cost.set(cost);
+    }
+
+    /// Each received request other than a Raft packet waits for `delay` before its handler runs, as in the queue of an overloaded node.
+    pub fn set_request_delay(&self, delay: Duration) {
+        self.0.request_delay.set(delay);
     }
 
     pub(crate) fn charge_request(&self) {

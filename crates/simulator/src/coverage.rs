@@ -126,6 +126,7 @@ pub const PROBES: &[(&str, u64)] = &[
     ("store.locks_staged", 200),
     ("store.merge_aborted", 200),
     ("store.next_cut_polled_during_merge", 200),
+    ("store.overdue_poll_completed", 200),
     ("store.prepared_intent_inherited", 200),
     ("store.recovery_aborted", 200),
     ("store.recovery_committed", 200),

@@ -32,7 +32,7 @@ pub(crate) struct Directive {
     pub epoch: Epoch,
     /// Orders the polls of one topology leader.
     pub poll_number: u64,
-    /// A job, and a timestamp that its own will exceed. Without this, it would hold the watermark for as long as it runs.
+    /// The running job, and a timestamp that its own exceeds. Without this, it would hold the watermark for as long as it runs.
     pub open_job: Option<(TransactionId, u64)>,
     /// At least the greatest timestamp that any shard has published. Watermarks move only when it does, so an idle site
     /// is quiet.

@@ -26,6 +26,9 @@ const JOINED_TIMEOUT: Duration = Duration::from_millis(1000);
 /// The same for a job. Normally the next topology leader's first poll aborts it much earlier.
 const JOINED_JOB_TIMEOUT: Duration = Duration::from_secs(10);
 const RECOVERY_DELAY: Duration = Duration::from_millis(400);
+/// The same for a job whose coordinator has said in its last poll that it is waiting for the shards. A recovery would abort it on a
+/// shard that is only slow.
+const OPEN_JOB_RECOVERY_DELAY: Duration = Duration::from_millis(1500);
 const FIRST_OUTCOME_DELAY: Duration = Duration::from_millis(5);
 
 impl TransactionManager {
@@ -138,9 +141,11 @@ impl TransactionManager {
             let idle_time = now.saturating_sub(participant.last_activity);
             let timeout = if participant.job.is_some() { JOINED_JOB_TIMEOUT } else { JOINED_TIMEOUT };
             let is_inherited = participant.token.is_none();
+            let is_open_job = leader.streams.directive.borrow().open_job.is_some_and(|(job, _)| job == id);
+            let recovery_delay = if is_open_job { OPEN_JOB_RECOVERY_DELAY } else { RECOVERY_DELAY };
             match participant.phase {
                 Phase::Joined if idle_time > timeout => expired.push(id),
-                Phase::Prepared if is_inherited || idle_time > RECOVERY_DELAY => {
+                Phase::Prepared if is_inherited || idle_time > recovery_delay => {
                     stalled.push(replica.intents[&id].proposal.clone());
                 }
                 _ => {}

@@ -1,10 +1,12 @@
 //! The topology leader distinguishes a slow merge step from one whose request or reply was lost, and no step is too
 //! large to finish.
 
+use std::cell::Cell;
 use std::rc::Rc;
 use std::time::Duration;
 
 use pandofs_progress::{get_site_position, wait_for_replication};
+use pandofs_runtime::probe::set_observer;
 use pandofs_runtime_sim::{LinkConditions, Simulation};
 use pandofs_transport::{MAX_MESSAGE_BYTES, ShardId, SiteId};
 
@@ -127,5 +129,36 @@ fn a_merge_that_keeps_failing_is_reported_until_it_succeeds() {
         cluster.step_faults[&TARGET].abort_count.set(0);
         wait_for_replication(&cluster.administrator, &SITES, &SITES, 5 * SECOND).await.unwrap();
         assert_eq!(get_failure().await, None);
+    });
+}
+
+#[test]
+fn a_shard_that_answers_late_delays_merges_and_fails_none() {
+    const OPERATION_COUNT: i64 = 5;
+    Simulation::run(0, async |simulation| {
+        let cluster = Cluster::start(simulation, 3);
+        simulation.sleep(2 * SECOND).await;
+        let writer = Client::create_at(&cluster, find_client_index(&cluster, false), ORIGIN);
+        let counter = Counter::Transfers(writer.index);
+        let slow_node = cluster.administrator.list_replicas(TARGET, counter.get_shard())[0];
+        cluster.get_process(slow_node).set_request_delay(SECOND * 9 / 10);
+        simulation.sleep(3 * SECOND).await;
+        let abort_count = Rc::new(Cell::new(0));
+        let counted = abort_count.clone();
+        set_observer(Some(Box::new(move |name, _| {
+            counted.update(|count| count + u32::from(name == "store.merge_aborted"))
+        })));
+        for _ in 0..OPERATION_COUNT {
+            writer
+                .send_request(counter, Request::IncrementSlowly { id: writer.create_request_id(), counter })
+                .await
+                .unwrap();
+            simulation.sleep(5 * SECOND).await;
+        }
+        simulation.sleep(5 * SECOND).await;
+        set_observer(None);
+        assert_eq!(cluster.step_faults[&TARGET].merged_padding_count.get(), OPERATION_COUNT as u64);
+        assert_eq!(abort_count.get(), 0);
+        assert_eq!(Client::create_at(&cluster, 0, TARGET).read_counter(counter).await, OPERATION_COUNT);
     });
 }

@@ -18,16 +18,18 @@ use crate::shard::rows::MergeState;
 use crate::{JobKind, StoreError, VersionVector};
 
 impl Coordinator {
-    /// Merges as much as `poll` allows beyond `merged`.
-    pub(super) async fn merge_cut(&mut self, poll: &Poll, merged: &VersionVector) {
+    /// Merges as much as `poll` allows beyond `merged`. Returns whether there was anything to merge.
+    pub(super) async fn merge_cut(&mut self, poll: &Poll, merged: &VersionVector) -> bool {
         let (cut, start) = (self.create_cut(poll, merged), self.get_time());
         if cut.is_partial() && poll.cut_start != *merged {
             // Its limits count operations that are merged by now.
-            return self.poller.request_poll();
+            self.poller.request_poll();
+            return true;
         }
         let demands = Vec::from_iter(poll.reports.iter().map(|report| report.demand));
         self.flow_control.record_demands(&demands);
-        if merged.covers(&cut.through) {
+        let is_due = !merged.covers(&cut.through);
+        if !is_due {
             self.flow_control.record_merge(start, &cut, JobTotals::default());
         } else {
             let result = self.run_merge(&cut).await;
@@ -58,6 +60,7 @@ impl Coordinator {
         drop(directive);
         self.poller.position.borrow_mut().received = received;
         self.poller.update_directive();
+        is_due
     }
 
     /// The greatest cut after `after` that `poll` allows.

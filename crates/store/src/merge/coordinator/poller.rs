@@ -2,15 +2,20 @@
 //!
 //! Each poll moves the watermarks, and with them the streams to the other sites. So the time that a write needs to leave
 //! its site does not depend on how long merges take there, and the next cut is known when a merge ends.
+//!
+//! A poll needs the answers of all shards. One that is overdue is repeated, in case a message was lost, but can still complete. So a
+//! slow shard delays the polls, and does not stop them.
 
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeSet;
 use std::rc::Rc;
 use std::time::Duration;
 
+use futures_util::StreamExt;
 use futures_util::future::join_all;
+use futures_util::stream::FuturesUnordered;
 use pandofs_progress::{Retirements, SitePosition};
-use pandofs_runtime::count;
+use pandofs_runtime::{count, probe};
 use tokio::sync::Notify;
 
 use super::failures::JobFailures;
@@ -26,7 +31,13 @@ use crate::shard::leader::Leader;
 use crate::shard::rollback::combine_reports;
 use crate::shard::rows::MergeState;
 
-const POLL_TIMEOUT: Duration = Duration::from_millis(700);
+/// A poll is repeated after each such time without all answers.
+const REPETITION_INTERVAL: Duration = Duration::from_millis(700);
+/// After this time, the coordinator treats the shard as unavailable, until a poll completes.
+const UNAVAILABILITY_TIME: Duration = Duration::from_secs(2);
+const POLL_TIMEOUT: Duration = Duration::from_secs(10);
+/// The latency of the site falls to that of its polls by half in this time.
+const LATENCY_HALF_LIFE: Duration = Duration::from_secs(5);
 /// A poll causes about ten messages for each shard, so a site with many shards polls less often.
 const INTERVAL_PER_SHARD: Duration = Duration::from_micros(2500);
 const IDLE_INTERVAL: Duration = Duration::from_millis(100);
@@ -62,8 +73,10 @@ pub(super) struct Poller {
     pub failures: RefCell<JobFailures>,
     pub announcement: RefCell<Announcement>,
     pub point_trackers: RefCell<PointTrackers>,
-    /// The running job, until its timestamp is chosen.
-    pub open_job: Cell<Option<TransactionId>>,
+    /// The running job, until the shards have answered its `Prepare`. It has its timestamp from the start of its commit.
+    pub open_job: Cell<Option<(TransactionId, Option<u64>)>>,
+    /// About the longest time that a recent poll has taken.
+    pub latency: Cell<Duration>,
     pub last_change: Cell<Duration>,
     /// The newest result that was not taken. It holds `None` if a shard did not answer.
     result: RefCell<Option<Option<Poll>>>,
@@ -82,6 +95,7 @@ impl Poller {
             announcement: RefCell::default(),
             point_trackers: RefCell::new(PointTrackers::new(&merges.shards)),
             open_job: Cell::new(None),
+            latency: Cell::default(),
             last_change: Cell::new(leader.runtime.get_monotonic_time()),
             result: RefCell::default(),
             poll_ended: Notify::new(),
@@ -93,14 +107,42 @@ impl Poller {
 
     pub async fn run(self: Rc<Self>) {
         let runtime = &self.leader.runtime;
-        let mut last_trim = runtime.get_monotonic_time();
+        let [mut last_trim, mut last_end] = [runtime.get_monotonic_time(); 2];
         loop {
             let start = runtime.get_monotonic_time();
             let should_trim = start - last_trim >= TRIM_INTERVAL;
             last_trim = if should_trim { start } else { last_trim };
-            self.publish_result(self.poll_shards(should_trim).await);
-            let pause = (start + self.get_interval()).saturating_sub(runtime.get_monotonic_time());
+            let result = self.repeat_poll(should_trim).await;
+            let now = runtime.get_monotonic_time();
+            let decay = 0.5f64.powf((now - std::mem::replace(&mut last_end, now)).div_duration_f64(LATENCY_HALF_LIFE));
+            let poll_time = result.as_ref().map_or(Duration::ZERO, |poll| now - poll.started_at);
+            self.latency.update(|latency| latency.mul_f64(decay).max(poll_time));
+            self.publish_result(result);
+            let pause = (start + self.get_interval()).saturating_sub(now);
             let _ = runtime.run_with_timeout(pause, self.poll_requested.notified()).await;
+        }
+    }
+
+    /// Returns the first poll that completes, or `None` once all have failed. Dropping the others keeps each completed poll based on the
+    /// result of the previous one.
+    async fn repeat_poll(&self, should_trim: bool) -> Option<Poll> {
+        let (runtime, mut polls) = (&self.leader.runtime, FuturesUnordered::new());
+        let start = runtime.get_monotonic_time();
+        polls.push(self.poll_shards(should_trim));
+        loop {
+            match runtime.run_with_timeout(REPETITION_INTERVAL, polls.next()).await {
+                Ok(Some(Some(poll))) => {
+                    probe!("store.overdue_poll_completed" if !polls.is_empty());
+                    return Some(poll);
+                }
+                Ok(_) if polls.is_empty() => return None,
+                Ok(_) => {}
+                Err(_) => polls.push(self.poll_shards(true)),
+            }
+            match runtime.get_monotonic_time() - start >= UNAVAILABILITY_TIME {
+                true => self.publish_result(None),
+                false => self.record_published(None),
+            }
         }
     }
 
@@ -134,10 +176,13 @@ impl Poller {
         }
     }
 
-    fn publish_result(&self, mut result: Option<Poll>) {
-        let (published, now) =
-            (result.is_some().then(|| self.directive.borrow().published), self.leader.runtime.get_monotonic_time());
+    fn record_published(&self, published: Option<u64>) {
+        let now = self.leader.runtime.get_monotonic_time();
         self.merges.replication.gossip.borrow_mut().origin_tracker.record_poll(published, now);
+    }
+
+    fn publish_result(&self, mut result: Option<Poll>) {
+        self.record_published(result.is_some().then(|| self.directive.borrow().published));
         if let (Some(poll), Some(Some(skipped))) = (&mut result, self.result.take()) {
             for (report, skipped) in poll.reports.iter_mut().zip(skipped.reports) {
                 report.demand.arrival_count += skipped.demand.arrival_count;
@@ -152,16 +197,23 @@ impl Poller {
         let (shards, started_at) = (&self.merges.shards, self.leader.runtime.get_monotonic_time());
         self.update_directive();
         self.directive.borrow_mut().poll_number += 1;
-        let open_job = self.open_job.get().map(|id| (id, self.leader.clock.generate_timestamp()));
+        let get_hold =
+            |timestamp: Option<u64>| timestamp.map_or_else(|| self.leader.clock.generate_timestamp(), |each| each - 1);
+        let open_job = self.open_job.get().map(|(id, timestamp)| (id, get_hold(timestamp)));
         let directive = Directive { should_trim, open_job, ..self.directive.borrow().clone() };
-        let poll =
-            |shard| self.merges.call_shard(shard, CoordinatorRequest::Poll(directive.clone().into()), POLL_TIMEOUT);
+        let poll = async |shard| {
+            let request = CoordinatorRequest::Poll(directive.clone().into());
+            let Ok(CoordinatorReply::Report(report)) = self.merges.call_shard(shard, request, POLL_TIMEOUT).await
+            else {
+                return None;
+            };
+            self.raise_published(report.published);
+            Some(report)
+        };
         let replies = join_all(shards.router.layout.list_shards().map(poll)).await;
         let (shard_count, now) = (replies.len(), self.leader.runtime.get_monotonic_time());
-        let get_report = |reply| if let Ok(CoordinatorReply::Report(report)) = reply { Some(report) } else { None };
-        let reports: Vec<_> = replies.into_iter().filter_map(get_report).collect();
+        let reports = Vec::from_iter(replies.into_iter().flatten());
         self.directive.borrow_mut().is_checkpoint_overdue = reports.iter().any(|report| report.is_checkpoint_overdue);
-        self.raise_published(reports.iter().map(|report| report.published).max()?);
         if reports.len() < shard_count {
             return None;
         }

@@ -11,7 +11,7 @@ use super::Coordinator;
 use super::failures::JobError;
 use super::poller::Poller;
 use super::recovery::PointChanges;
-use super::steps::Steps;
+use super::steps::{StepTimeouts, Steps};
 use crate::history::catalog::SnapshotEvent;
 use crate::merge::Merges;
 use crate::merge::job::{JobCommit, JobDescription, JobTotals};
@@ -54,7 +54,7 @@ impl Coordinator {
         // The next leader recognizes a prepared job by this lock, and a job may have no step on the topology shard.
         self.leader.wait_for_lock(id, LockId::JOB, LockMode::Exclusive).await?;
         state.complete.raise_all(&self.poller.directive.borrow().complete);
-        self.poller.open_job.set(Some(id));
+        self.poller.open_job.set(Some((id, None)));
         let description = JobDescription {
             id,
             epoch,
@@ -63,6 +63,7 @@ impl Coordinator {
             has_backlog: false,
             read_limit: self.flow_control.get_read_limit().filter(|_| kind == JobKind::Merge),
         };
+        let timeouts = StepTimeouts::new(self.step_timeout, self.poller.latency.get());
         Ok(RunningJob {
             merges: self.merges.clone(),
             leader: self.leader.clone(),
@@ -71,13 +72,7 @@ impl Coordinator {
             state,
             published_event: None,
             has_steps: !shards.is_empty(),
-            steps: Steps::new(
-                (self.merges.clone(), self.leader.clone()),
-                description,
-                token,
-                shards,
-                self.step_timeout,
-            ),
+            steps: Steps::new((self.merges.clone(), self.leader.clone()), description, token, shards, timeouts),
         })
     }
 
@@ -110,13 +105,13 @@ impl RunningJob {
     /// Runs the remaining steps, and commits or aborts.
     pub async fn finish(mut self) -> Result<JobTotals, StoreError> {
         self.steps.run_remaining().await;
-        self.poller.open_job.set(None);
         if self.steps.result.is_ok() {
             let start = self.leader.runtime.get_monotonic_time();
             self.steps.result = self.commit().await.map_err(JobError::Commit).and(self.steps.result);
             let commit_time = self.leader.runtime.get_monotonic_time() - start;
             self.steps.result.iter_mut().for_each(|totals| totals.log_time += commit_time);
         }
+        self.poller.open_job.set(None);
         // A job without steps only stores the merge state, so its success says nothing about other jobs.
         if self.has_steps {
             let now = self.leader.runtime.get_monotonic_time();
@@ -145,6 +140,7 @@ impl RunningJob {
         merged.iterate().for_each(|(_, timestamp)| clock.observe_timestamp(timestamp));
         let is_marker = self.poller.find_due_marker().inspect(|&position| clock.observe_timestamp(position)).is_some();
         let timestamp = clock.generate_timestamp();
+        self.poller.open_job.set(Some((self.steps.description.id, Some(timestamp))));
         let Ok(JobTotals { call_counts, .. }) = &self.steps.result else { return Err(StoreError::Aborted) };
         // A cut without operations adds no dependency, and a record of it would keep the sites merging for ever.
         let needs_record = is_marker || call_counts.get_maximum() > 0;

@@ -38,6 +38,21 @@ const EARLY_ROUND: Round = Round { step_index: 1, is_last_of_step: false };
 type Mailboxes = BTreeMap<ShardId, Vec<(ShardId, Batch)>>;
 type Reply = (ShardId, Result<StepReply, StepError>);
 
+#[derive(Clone, Copy)]
+pub(super) struct StepTimeouts {
+    /// A round fails if it makes no progress for this long.
+    progress: Duration,
+    /// The time between two questions for the progress, and the limit on the answer.
+    check: Duration,
+}
+
+impl StepTimeouts {
+    /// Extends both by the `latency` of the slowest shard, so that it can answer in time.
+    pub fn new(progress: Duration, latency: Duration) -> Self {
+        Self { progress: progress + 4 * latency, check: STEP_CHECK_INTERVAL + 2 * latency }
+    }
+}
+
 struct RunningRound {
     round: Round,
     started_at: Duration,
@@ -61,7 +76,7 @@ pub(super) struct Steps {
     pub description: JobDescription,
     pub tokens: BTreeMap<ShardId, Token>,
     pub result: Result<JobTotals, JobError>,
-    timeout: Duration,
+    timeouts: StepTimeouts,
     /// The input that no round has taken, by step index.
     mailboxes: BTreeMap<u32, Mailboxes>,
     running: BTreeMap<ShardId, RunningRound>,
@@ -73,13 +88,13 @@ pub(super) struct Steps {
 }
 
 impl Steps {
-    /// Step 0 runs on `shards`. `token` is that of the topology shard. A round fails if it makes no progress for `timeout`.
+    /// Step 0 runs on `shards`. `token` is that of the topology shard.
     pub fn new(
         (merges, leader): (Rc<Merges>, Rc<Leader>),
         description: JobDescription,
         token: Token,
         shards: Vec<ShardId>,
-        timeout: Duration,
+        timeouts: StepTimeouts,
     ) -> Self {
         Self {
             merges,
@@ -87,7 +102,7 @@ impl Steps {
             description,
             tokens: [(ShardId::TOPOLOGY, token)].into(),
             result: Ok(JobTotals::default()),
-            timeout,
+            timeouts,
             mailboxes: [(0, shards.into_iter().map(|shard| (shard, Vec::new())).collect())].into(),
             running: BTreeMap::new(),
             replies: FuturesUnordered::new(),
@@ -170,7 +185,7 @@ impl Steps {
         let mut batches = mailboxes.remove(&shard).unwrap_or_default();
         batches.sort_by_key(|&(sender, _)| sender);
         let (job, token) = (self.description.clone(), self.tokens.get(&shard).copied());
-        let call = self.merges.clone().call_step(shard, StepRequest { job, token, round, batches }, self.timeout);
+        let call = self.merges.clone().call_step(shard, StepRequest { job, token, round, batches }, self.timeouts);
         self.replies.push(Box::pin(call));
         let earlier =
             self.finished.iter().filter(|each| each.round.step_index < round.step_index || each.shard == shard);
@@ -236,8 +251,8 @@ fn count_times(finished: &[FinishedRound]) {
 }
 
 impl Merges {
-    async fn call_step(self: Rc<Self>, shard: ShardId, request: StepRequest, timeout: Duration) -> Reply {
-        let stall = pin!(self.wait_for_step_stall(shard, request.job.id, timeout));
+    async fn call_step(self: Rc<Self>, shard: ShardId, request: StepRequest, timeouts: StepTimeouts) -> Reply {
+        let stall = pin!(self.wait_for_step_stall(shard, request.job.id, timeouts));
         match select(pin!(self.call_shard(shard, CoordinatorRequest::Step(request), MAX_STEP_TIME)), stall).await {
             Either::Left((Ok(CoordinatorReply::Step(reply)), _)) => (shard, reply),
             Either::Left(_) => (shard, Err(StepError::NoReply)),
@@ -245,13 +260,13 @@ impl Merges {
         }
     }
 
-    /// Returns if the current step on `shard` shows no progress for `timeout`, and earlier if its request or reply was lost.
-    /// A loss would otherwise stop all merges for up to `timeout` after the network has healed.
-    async fn wait_for_step_stall(&self, shard: ShardId, id: TransactionId, timeout: Duration) -> StepError {
-        let runtime = &self.shards.router.runtime;
+    /// Returns if the current step on `shard` shows no progress in time, and earlier if its request or reply was lost.
+    /// A loss would otherwise stop all merges for up to the greatest timeout after the network has healed.
+    async fn wait_for_step_stall(&self, shard: ShardId, id: TransactionId, timeouts: StepTimeouts) -> StepError {
+        let (runtime, timeout) = (&self.shards.router.runtime, timeouts.progress);
         let (mut deadline, mut error) = (runtime.get_monotonic_time() + timeout, StepError::NoReply);
         let get_wait_time =
-            |deadline: Duration| STEP_CHECK_INTERVAL.min(deadline.saturating_sub(runtime.get_monotonic_time()));
+            |deadline: Duration| timeouts.check.min(deadline.saturating_sub(runtime.get_monotonic_time()));
         loop {
             runtime.sleep(get_wait_time(deadline)).await;
             if runtime.get_monotonic_time() >= deadline {

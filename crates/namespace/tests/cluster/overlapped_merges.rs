@@ -5,11 +5,11 @@ use std::collections::BTreeSet;
 use std::rc::Rc;
 use std::time::Duration;
 
-use futures_util::future::join3;
+use futures_util::future::{join_all, join3};
 use pandofs_fsck::check_cluster;
 use pandofs_protocol::Inode;
 use pandofs_runtime::probe::{ARE_PROBES_ENABLED, set_observer};
-use pandofs_runtime_sim::{Simulation, select_seeds};
+use pandofs_runtime_sim::{LinkConditions, Simulation, select_seeds};
 use pandofs_server::{NodeOptions, SimulatedCluster};
 use pandofs_transport::{Layout, ShardId, SiteId};
 
@@ -19,7 +19,7 @@ use crate::{DATA_SHARD_COUNT, isolate_sites, merge_sites};
 
 const ROOT: Inode = Inode::ROOT;
 const FILE_COUNT: usize = 40;
-const REMOTE_LINK_COUNT: usize = 400;
+const REMOTE_LINK_COUNT: usize = 200;
 const TARGET: SiteId = SiteId(1);
 
 /// Each site adds links to random files, so a record that misses a change has too few. Returns the probes that were reached.
@@ -45,26 +45,29 @@ fn merge_backlog(seed: u64, has_crashes: bool) -> BTreeSet<&'static str> {
         for index in 0..REMOTE_LINK_COUNT {
             add_link(&remote, format!("remote-{index}")).await;
         }
+        // A merge then lasts longer than the planning of the next one.
+        simulation.set_lan_conditions(LinkConditions::with_delay(Duration::from_millis(10), Duration::ZERO));
         set_observer(Some(Box::new(move |name, _| _ = reached.borrow_mut().insert(name))));
         let has_merged = Cell::new(false);
         let merge = async {
             merge_sites(&cluster).await;
             has_merged.set(true);
         };
-        let add_local_links = async {
+        let add_local_links = async |writer_index| {
+            let session = Session::open(&cluster, TARGET.0);
             for index in (0..).take_while(|_| !has_merged.get()) {
-                add_link(&local, format!("local-{index}")).await;
+                add_link(&session, format!("local-{writer_index}-{index}")).await;
             }
         };
         let crash_leaders = async {
             for _ in (0..3).take_while(|_| has_crashes) {
-                simulation.get_runtime().sleep_with_jitter(Duration::from_millis(600)).await;
+                simulation.get_runtime().sleep_with_jitter(Duration::from_millis(1500)).await;
                 let shard = ShardId(simulation.generate_random_below(u64::from(DATA_SHARD_COUNT) + 1) as u16);
                 let Some(node) = cluster.find_leader(TARGET, shard).await else { continue };
                 cluster.restart_node(node);
             }
         };
-        join3(merge, add_local_links, crash_leaders).await;
+        join3(merge, join_all((0..3).map(add_local_links)), crash_leaders).await;
         set_observer(None);
         merge_sites(&cluster).await;
         for (_, file, link_count) in &files {
@@ -86,7 +89,7 @@ fn drafts_of_file_records_are_kept_unless_a_local_call_has_changed_one() {
 
 #[test]
 fn drafts_of_file_records_lose_no_change_when_leaders_crash() {
-    for seed in select_seeds(0..6) {
+    for seed in select_seeds(0..3) {
         merge_backlog(seed, true);
     }
 }

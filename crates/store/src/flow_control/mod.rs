@@ -39,7 +39,7 @@ const LARGE_BACKLOG_SPAN: Duration = Duration::from_secs(4);
 const SPAN_PER_BUDGET: Duration = Duration::from_millis(500);
 const WORK_PER_WAIT: u32 = 2;
 /// The share of local calls that wait for a lock of a merge is about proportional to the size of its cut. Cuts grow beyond their
-/// normal size only while that is at most one in this many calls.
+/// normal size only while that is at most one in this many calls, or while `admission` delays more calls than that.
 const CALLS_PER_BLOCKED_CALL: f64 = 200.0;
 /// Applied to the counts of calls with each merge.
 const CALL_COUNT_DECAY: f64 = 0.75;
@@ -98,7 +98,9 @@ impl FlowControl {
         let (call_count, blocked_count) = &mut self.call_counts;
         let sum = |get_count: fn(&Demand) -> u64| demands.iter().map(get_count).sum::<u64>() as f64;
         *call_count = *call_count * CALL_COUNT_DECAY + sum(|each| each.arrival_count) * self.budget_factor as f64;
-        *blocked_count = *blocked_count * CALL_COUNT_DECAY + sum(|each| each.blocked_count);
+        // Small cuts are less efficient, and so lower the rate at which calls are admitted.
+        let excess_count = (sum(|each| each.blocked_count) - sum(|each| each.waiting_count)).max(0.0);
+        *blocked_count = *blocked_count * CALL_COUNT_DECAY + excess_count;
     }
 
     fn compute_budget_factor(&self, cut: &Cut, wait_time: Duration) -> usize {
@@ -128,12 +130,16 @@ impl FlowControl {
         self.sized_factor = self.sized_factor.min(budget_factor);
         // The cut that follows a large one is already planned.
         self.budget_factor = budget_factor.max(self.budget_factor / 2);
-        let time_budget = self.options.merge_time_budget * budget_factor as u32;
+        // Leaving a part of what one large merge could finish only adds lag, which then limits all local calls.
+        let large_budget = self.options.merge_time_budget * self.options.large_cut_factor as u32;
+        let can_finish = totals.work_time < large_budget.mul_f64(cut.included_share);
+        let cut_factor = if can_finish { self.options.large_cut_factor } else { budget_factor };
+        let time_budget = self.options.merge_time_budget * cut_factor as u32;
         let time_factor = match totals.is_checkpoint_overdue {
             true => 0.0,
             false => time_budget.div_duration_f64(totals.work_time.max(totals.log_time)),
         };
-        let write_factor = (budget_factor * self.options.merge_write_budget) as f64 / totals.written_bytes as f64;
+        let write_factor = (cut_factor * self.options.merge_write_budget) as f64 / totals.written_bytes as f64;
         // A cut below the limit does not show that a larger one would be merged in time.
         let (minimum, maximum) = (self.options.cut_bytes.0, budget_factor * self.options.cut_bytes.1);
         if cut.is_partial() || time_factor.min(write_factor) < 1.0 || (1..minimum).contains(&cut.byte_limit) {
@@ -144,7 +150,7 @@ impl FlowControl {
             (self.cut_bytes, self.sized_factor) = (time_limit.min(scale_limit(write_factor)).max(1), budget_factor);
         }
         let min_pause = if totals.is_checkpoint_overdue { CHECKPOINT_PAUSE } else { Duration::ZERO };
-        let pause = totals.log_time.saturating_sub(NORMAL_LOG_TIME * budget_factor as u32).clamp(min_pause, MAX_PAUSE);
+        let pause = totals.log_time.saturating_sub(NORMAL_LOG_TIME * cut_factor as u32).clamp(min_pause, MAX_PAUSE);
         self.pause = (cut.is_partial() && !pause.is_zero()).then_some(pause);
         self.backlog.record_merge(now - self.paused_time, cut, totals);
     }
@@ -167,6 +173,7 @@ mod tests {
 
     use super::*;
     use crate::VersionVector;
+    use crate::merge::cut::compute_included_share;
 
     /// The limit in KiB after many merges of `get_cut_kib(limit)`, if a KiB takes 1 ms.
     fn settle_cut_kib(flow_control: &mut FlowControl, get_cut_kib: impl Fn(usize) -> usize) -> usize {
@@ -223,6 +230,28 @@ mod tests {
             assert_eq!(flow_control.get_cut_bytes() >> 10, expected_kib);
             flow_control.forget_backlog();
             assert_eq!(settle_cut_kib(&mut flow_control, |_| 1), 250, "the limit after the backlog");
+        }
+    }
+
+    #[test]
+    fn site_that_can_keep_up_merges_whole_cuts_although_they_exceed_the_time_budget() {
+        // A KiB arrives in each millisecond, and a merge works for 200 ms plus half a millisecond for each KiB.
+        let create_vector = |milliseconds: u64| VersionVector::from_iter([(SiteId(1), milliseconds * 1_000_000)]);
+        let (mut flow_control, mut now, mut merged) = (FlowControl::new(&StoreOptions::default()), 100, 0);
+        for merge_index in 0..50 {
+            let byte_limit = flow_control.get_cut_bytes();
+            let through = now.min(merged + (byte_limit as u64 >> 10));
+            assert!(merge_index < 10 || through == now, "merge {merge_index} leaves {} ms", now - through);
+            let [after, limits, mergeable] = [merged, through, now].map(create_vector);
+            let included_share = compute_included_share(&after, &limits, &mergeable);
+            let cut = Cut { through: limits.clone(), limits, mergeable, byte_limit, included_share, ..Cut::default() };
+            let work_time = Duration::from_millis(200 + (through - merged) / 2);
+            (now, merged) = (now + work_time.as_millis() as u64, through);
+            flow_control.record_merge(
+                Duration::from_millis(now),
+                &cut,
+                JobTotals { work_time, ..JobTotals::default() },
+            );
         }
     }
 

@@ -11,6 +11,8 @@ pub(crate) struct Cut {
     /// `mergeable`, lowered so that no shard contributes much more than `byte_limit`.
     pub limits: VersionVector,
     pub byte_limit: usize,
+    /// The least share of an origin's mergeable time span that `limits` include.
+    pub included_share: f64,
     /// `limits`, lowered to the next markers of `sync` calls, and until it is causally closed.
     pub through: VersionVector,
     /// Those at whose markers `through` stops.
@@ -25,6 +27,14 @@ impl Cut {
     pub fn is_partial(&self) -> bool {
         !self.limits.covers(&self.mergeable)
     }
+}
+
+/// See [`Cut::included_share`]. The cut starts at `after`.
+pub(crate) fn compute_included_share(after: &VersionVector, limits: &VersionVector, mergeable: &VersionVector) -> f64 {
+    let limited = mergeable.iterate().filter(|&(origin, end)| end > limits.get(origin));
+    let compute_share =
+        |(origin, end): (_, u64)| (limits.get(origin) - after.get(origin)) as f64 / (end - after.get(origin)) as f64;
+    limited.map(compute_share).fold(1.0, f64::min)
 }
 
 /// What `origin` wrote after `timestamp` depends on everything up to `dependencies`.

@@ -12,10 +12,13 @@ use super::Coordinator;
 use super::poller::Poll;
 use super::running_job::RunningJob;
 use crate::history::catalog::{SnapshotEvent, end_cut_at_snapshot};
-use crate::merge::cut::{Cut, MergeRecord, choose_cut};
+use crate::merge::cut::{Cut, MergeRecord, choose_cut, compute_included_share};
 use crate::merge::job::JobTotals;
 use crate::shard::rows::MergeState;
 use crate::{JobKind, StoreError, VersionVector};
+
+/// After a cut that leaves so little, the next one comes from a new poll, and so can include what has arrived meanwhile.
+const MIN_SHARE_FOR_NEW_POLL: f64 = 1.0 / 3.0;
 
 impl Coordinator {
     /// Merges as much as `poll` allows beyond `merged`. Returns whether there was anything to merge.
@@ -80,10 +83,12 @@ impl Coordinator {
         let shards = shards.filter(|&(shard, report)| {
             report.first_operations.iter().any(is_included) || shard == ShardId::TOPOLOGY && report.needs_maintenance
         });
+        let mergeable = poll.find_minimum(|report| &report.mergeable);
         Cut {
+            included_share: compute_included_share(after, &limits, &mergeable),
             shards: shards.map(|(shard, _)| shard).collect(),
             marker_origins: reached_markers.map(|(origin, _)| origin).collect(),
-            mergeable: poll.find_minimum(|report| &report.mergeable),
+            mergeable,
             byte_limit: poll.cut_bytes,
             through,
             snapshot_events,
@@ -116,7 +121,7 @@ impl Coordinator {
         if self.has_last_job_failed() {
             return job.finish().await;
         }
-        if !cut.is_partial() {
+        if cut.included_share >= MIN_SHARE_FOR_NEW_POLL {
             return self.finish_merge(job, start).await;
         }
         self.poller.request_poll();

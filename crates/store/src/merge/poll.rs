@@ -230,7 +230,9 @@ impl Merges {
         }
         // While the site publishes, going up to the present saves its newest writes a second poll.
         let is_active = directive.published > previous.published;
-        leader.advance_watermark(if is_active { self.shards.router.clock.generate_timestamp() } else { published });
+        let target = if is_active { self.shards.router.clock.generate_timestamp() } else { published };
+        leader.transactions.borrow_mut().raise_queued_holds(target);
+        leader.advance_watermark(target);
         for origin in self.shards.list_peer_sites() {
             if leader.rollback_check.is_intact() {
                 streams.record_durable(origin, directive.merged.get(origin));

@@ -76,6 +76,20 @@ impl TransactionTable {
         self.participants.entry(id).and_modify(|participant| participant.hold = participant.hold.max(hold));
     }
 
+    /// A call that is queued for its first lock takes its timestamp after the grant, so that will exceed `clock_value`. It would otherwise
+    /// hold the watermark for as long as a merge holds the lock.
+    pub fn raise_queued_holds(&mut self, clock_value: u64) {
+        for (id, participant) in self.participants.iter_mut().filter(|(_, each)| each.phase == Phase::Joined) {
+            let is_queued = |(lock, _)| self.locks.get_holders(lock).is_some_and(|(_, holders)| !holders.contains(id));
+            if participant.job.is_none()
+                && participant.locks.get_count() == 1
+                && participant.locks.iterate().all(is_queued)
+            {
+                participant.hold = participant.hold.max(clock_value);
+            }
+        }
+    }
+
     pub fn get_phase(&self, id: TransactionId) -> Option<Phase> {
         self.participants.get(&id).map(|participant| participant.phase)
     }

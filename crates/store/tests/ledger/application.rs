@@ -126,6 +126,8 @@ pub struct StepFaults {
     pub delayed_count: Cell<u32>,
     /// Step 0 works for this many seconds, and shows its progress meanwhile.
     pub work_seconds: Cell<u32>,
+    /// The next step that takes a lock then works for this many seconds.
+    pub locking_seconds: Cell<u32>,
     /// Step 0 writes this many bytes of [`PADDING`], and sends as many to the next shard.
     pub output_bytes: Cell<usize>,
     /// Step 0 first locks those of these counters that are on its shard.
@@ -239,6 +241,9 @@ impl JobWorker for Worker {
             for (_, message) in std::mem::take(&mut step.messages).into_iter().filter(|each| each.1 != PADDING) {
                 let (counter, amount): (Counter, i64) = decode(&message).unwrap();
                 step.lock(counter.get_lock(), LockMode::Exclusive).await?;
+                for _ in 0..self.faults.locking_seconds.take() {
+                    step.sleep(Duration::from_secs(1)).await?;
+                }
                 step.write(counter.create_delta(amount));
             }
             Ok(())

@@ -5,6 +5,7 @@ use std::cell::Cell;
 use std::rc::Rc;
 use std::time::Duration;
 
+use futures_util::future::join;
 use pandofs_progress::{get_site_position, wait_for_replication};
 use pandofs_runtime::probe::set_observer;
 use pandofs_runtime_sim::{LinkConditions, Simulation};
@@ -160,5 +161,32 @@ fn a_shard_that_answers_late_delays_merges_and_fails_none() {
         assert_eq!(cluster.step_faults[&TARGET].merged_padding_count.get(), OPERATION_COUNT as u64);
         assert_eq!(abort_count.get(), 0);
         assert_eq!(Client::create_at(&cluster, 0, TARGET).read_counter(counter).await, OPERATION_COUNT);
+    });
+}
+
+#[test]
+fn a_call_that_waits_for_a_merge_delays_no_other_call_on_its_way_to_other_sites() {
+    Simulation::run(0, async |simulation| {
+        let cluster = Cluster::start(simulation, 3);
+        simulation.set_wan_conditions(LinkConditions::LAN);
+        simulation.sleep(2 * SECOND).await;
+        let (faults, locked) = (&cluster.step_faults[&TARGET], Counter::Transfers(0));
+        faults.locking_seconds.set(1);
+        publish_operation(&cluster).await;
+        simulation.wait_until(SECOND, || faults.locking_seconds.get() == 0).await;
+        let increment = async |index, counter| {
+            let client = Client::create_at(&cluster, index, TARGET);
+            client
+                .send_request(counter, Request::IncrementSlowly { id: client.create_request_id(), counter })
+                .await
+                .unwrap();
+        };
+        let check_other_call = async {
+            simulation.sleep(SECOND / 20).await;
+            increment(2, Counter::Transfers(2)).await;
+            simulation.sleep(SECOND * 4 / 10).await;
+            assert_eq!(Client::create_at(&cluster, 3, ORIGIN).read_counter(Counter::Transfers(2)).await, 1);
+        };
+        join(increment(4, locked), check_other_call).await;
     });
 }

@@ -56,6 +56,8 @@ pub(crate) struct FlowControl {
     sized_factor: usize,
     /// The local calls, each weighted by the `budget_factor` of its time, and the number of them that have waited for a job.
     call_counts: (f64, f64),
+    /// The limit and the work time of the previous cut, if it was partial.
+    previous_sample: Option<(usize, Duration)>,
     backlog: Backlog,
     pause: Option<Duration>,
     /// The sum of all pauses. The clock of `backlog` omits them, because they must not lower the rate of local calls.
@@ -70,6 +72,7 @@ impl FlowControl {
             budget_factor: 1,
             sized_factor: 1,
             call_counts: (0.0, 0.0),
+            previous_sample: None,
             backlog: Backlog::default(),
             pause: None,
             paused_time: Duration::ZERO,
@@ -135,9 +138,15 @@ impl FlowControl {
         let can_finish = totals.work_time < large_budget.mul_f64(cut.included_share);
         let cut_factor = if can_finish { self.options.large_cut_factor } else { budget_factor };
         let time_budget = self.options.merge_time_budget * cut_factor as u32;
+        // One stall of one shard says nothing about the next merge, so the faster of two counts.
+        let sample = cut.is_partial().then_some((cut.byte_limit, totals.work_time));
+        let scale_time =
+            |(byte_limit, time): (usize, Duration)| time.mul_f64(cut.byte_limit as f64 / byte_limit.max(1) as f64);
+        let previous_time = std::mem::replace(&mut self.previous_sample, sample).map(scale_time);
+        let work_time = previous_time.map_or(totals.work_time, |time| time.min(totals.work_time));
         let time_factor = match totals.is_checkpoint_overdue {
             true => 0.0,
-            false => time_budget.div_duration_f64(totals.work_time.max(totals.log_time)),
+            false => time_budget.div_duration_f64(work_time.max(totals.log_time)),
         };
         let write_factor = (cut_factor * self.options.merge_write_budget) as f64 / totals.written_bytes as f64;
         // A cut below the limit does not show that a larger one would be merged in time.
@@ -252,6 +261,19 @@ mod tests {
                 &cut,
                 JobTotals { work_time, ..JobTotals::default() },
             );
+        }
+    }
+
+    #[test]
+    fn cuts_shrink_only_after_two_slow_merges() {
+        let mut flow_control = FlowControl::new(&StoreOptions::default());
+        assert_eq!(settle_cut_kib(&mut flow_control, |limit| 2 * limit), 250);
+        for expected_kib in [250, 125] {
+            let mergeable = VersionVector::from_iter([(SiteId(1), 1)]);
+            let cut = Cut { mergeable, byte_limit: 250 << 10, ..Cut::default() };
+            let totals = JobTotals { work_time: Duration::from_secs(1), ..JobTotals::default() };
+            flow_control.record_merge(Duration::from_secs(20), &cut, totals);
+            assert_eq!(flow_control.get_cut_bytes() >> 10, expected_kib);
         }
     }
 

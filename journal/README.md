@@ -106,6 +106,7 @@ describe the code as it was when they were written. [The manual](../README.md#do
 - [Measuring one site with few machines](feed-benchmark.md)
 - [Merge speed](merge-speed.md)
 - [Overlapping the stages of a merge](merge-pipeline.md)
+- [Overlapping merges, and the size of their cuts](overlapping-merges.md)
 - [Large cuts: lock sets, sorted runs and the worker pool](large-cuts.md)
 - [The catch-up of five sites](five-site-catch-up.md)
 - [Catch-up became slower than in 0.3.0](catch-up-regression.md)

@@ -18,11 +18,11 @@ use crate::tree::read_common_tree;
 use crate::{DATA_SHARD_COUNT, isolate_sites, merge_sites};
 
 const ROOT: Inode = Inode::ROOT;
-const FILE_COUNT: usize = 40;
-const REMOTE_LINK_COUNT: usize = 200;
+const FILE_COUNT: usize = 160;
+const WRITER_COUNT: usize = 8;
 const TARGET: SiteId = SiteId(1);
 
-/// Each site adds links to random files, so a record that misses a change has too few. Returns the probes that were reached.
+/// The backlog adds a link to each file, while the merging site changes their modes. Returns the probes that were reached.
 fn merge_backlog(seed: u64, has_crashes: bool) -> BTreeSet<&'static str> {
     let probes = Rc::new(RefCell::new(BTreeSet::new()));
     let reached = probes.clone();
@@ -33,17 +33,12 @@ fn merge_backlog(seed: u64, has_crashes: bool) -> BTreeSet<&'static str> {
         let ([remote, local], mut files) = ([0, 1].map(|site_index| Session::open(&cluster, site_index)), Vec::new());
         for index in 0..FILE_COUNT {
             let directory = remote.make_directory(ROOT, &index.to_string()).await.unwrap();
-            files.push((directory, remote.create_file(directory, "file", "").await.unwrap(), Cell::new(1)));
+            files.push((directory, remote.create_file(directory, "file", "").await.unwrap(), Cell::new(0o644)));
         }
         merge_sites(&cluster).await;
         isolate_sites(simulation);
-        let add_link = async |session: &Session, name: String| {
-            let (directory, file, link_count) = &files[simulation.generate_random_below(FILE_COUNT as u64) as usize];
-            session.link(*file, *directory, &name).await.unwrap();
-            link_count.update(|count| count + 1);
-        };
-        for index in 0..REMOTE_LINK_COUNT {
-            add_link(&remote, format!("remote-{index}")).await;
+        for (directory, file, _) in &files {
+            remote.link(*file, *directory, "link").await.unwrap();
         }
         // A merge then lasts longer than the planning of the next one.
         simulation.set_lan_conditions(LinkConditions::with_delay(Duration::from_millis(10), Duration::ZERO));
@@ -53,10 +48,12 @@ fn merge_backlog(seed: u64, has_crashes: bool) -> BTreeSet<&'static str> {
             merge_sites(&cluster).await;
             has_merged.set(true);
         };
-        let add_local_links = async |writer_index| {
+        let change_modes = async |files: &[(Inode, Inode, Cell<u16>)]| {
             let session = Session::open(&cluster, TARGET.0);
-            for index in (0..).take_while(|_| !has_merged.get()) {
-                add_link(&session, format!("local-{writer_index}-{index}")).await;
+            while !has_merged.get() {
+                let (_, file, mode) = &files[simulation.generate_random_below(files.len() as u64) as usize];
+                mode.update(|mode| (mode + 1) % 0o1000);
+                session.set_mode(*file, mode.get()).await.unwrap();
             }
         };
         let crash_leaders = async {
@@ -67,11 +64,14 @@ fn merge_backlog(seed: u64, has_crashes: bool) -> BTreeSet<&'static str> {
                 cluster.restart_node(node);
             }
         };
-        join3(merge, join_all((0..3).map(add_local_links)), crash_leaders).await;
+        join3(merge, join_all(files.chunks(FILE_COUNT / WRITER_COUNT).map(change_modes)), crash_leaders).await;
         set_observer(None);
         merge_sites(&cluster).await;
-        for (_, file, link_count) in &files {
-            assert_eq!(local.get_attributes(*file).await.unwrap().link_count, link_count.get());
+        for (_, file, mode) in &files {
+            for session in [&remote, &local] {
+                let attributes = session.get_attributes(*file).await.unwrap();
+                assert_eq!((attributes.link_count, attributes.mode), (2, mode.get()));
+            }
         }
         read_common_tree(&cluster).await;
         assert_eq!(Vec::from_iter(check_cluster(&cluster.administrator).await.list_problems()), [""; 0]);

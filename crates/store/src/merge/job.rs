@@ -284,6 +284,10 @@ impl JobStep {
         probe!("store.rows_read_from_snapshot");
         let (byte_limit, read_bytes) = (self.readable_bytes.ok_or(JobAborted)?, Arc::new(AtomicUsize::new(0)));
         let reader = self.leader.table.create_reader();
+        if self.pool.is_background {
+            self.progress_time.set(Duration::MAX);
+            reader.index_rows(&self.leader.runtime).await;
+        }
         let computations = Vec::from_iter(parts.into_iter().map(|(keys, computation)| {
             let (reader, read_bytes) = (reader.clone(), read_bytes.clone());
             move || read_part(reader, keys, &read_bytes, byte_limit).map(computation)

@@ -153,6 +153,9 @@ async fn plan_ahead(
     if leader.shard != ShardId::TOPOLOGY && pool.thread_count > 0 && !progress.is_stopped.load(Ordering::Relaxed) {
         let byte_limit = shards.options.large_cut_factor * shards.options.merge_write_budget;
         let (speculation, release_log) = Speculation::start(leader, byte_limit, progress.clone());
+        if pool.is_background {
+            speculation.reader.index_rows(&leader.runtime).await;
+        }
         plan.worker.speculate(speculation, &pool).await;
         (plan.release_log, plan.read_bytes) = (Some(release_log), progress.read_bytes.load(Ordering::Relaxed));
     }

@@ -26,7 +26,7 @@ pub(super) struct SpeculationProgress {
 /// The input of [`crate::JobWorker::speculate`]. Any thread can use it.
 #[derive(Clone)]
 pub struct Speculation {
-    reader: TableReader,
+    pub(super) reader: TableReader,
     /// Those of the running job.
     locked_sets: Vec<Arc<LockSet>>,
     timestamp: u64,

@@ -33,6 +33,12 @@ of 0.5 s limits all local calls. The test `site_that_can_keep_up_merges_whole_cu
 A backlog of 1.7 million from one origin was replayed into three nodes with six shards, on 7 cores of a busy machine. The rate was 333,000 and 246,000 a second before, and
 231,000 with the first two changes. That shows nothing, except that an overlap needs idle processors. A merge of 207,000 operations kept the drafts of 71,000 records.
 
+## Wrong guess
+
+I took the order of the messages in step 1 to be free. The first version gave an early round whatever had arrived, also from the topology shard. A shard then reported a
+removed directory as empty before a late data shard had sent its file, and the directory was not revived. One of 400 simulator seeds found that before the change was
+merged. The topology shard's messages now always come last: `early_round_leaves_the_messages_of_the_topology_shard`.
+
 ## Not built
 
 - **Two jobs with locks.** The topology shard needs the committed result of the previous merge for its step 0, so only the data shards' step 0 could start early. Drafts

@@ -1,7 +1,8 @@
 //! The order in which the shards run the steps of a job, and the messages between them.
 //!
 //! A shard runs one round at a time. It starts a step once all shards have finished the previous one. Step 1 of a merge is the exception:
-//! while step 0 is late on some shards, the data shards that have finished it run an *early round* with the messages that they have.
+//! while step 0 is late on some shards, the data shards that have finished it run an *early round* with the messages of the
+//! data shards.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::pin::pin;
@@ -165,7 +166,8 @@ impl Steps {
                 return;
             }
             let is_first = self.early_shards.is_empty();
-            shards.retain(|&shard| shard != ShardId::TOPOLOGY && self.early_shards.insert(shard));
+            let has_data = |shard| mailboxes[&shard].iter().any(|&(sender, _)| sender != ShardId::TOPOLOGY);
+            shards.retain(|&shard| shard != ShardId::TOPOLOGY && has_data(shard) && self.early_shards.insert(shard));
             count!("merges.early_rounds", is_first && !shards.is_empty());
             probe!("store.step_overlapped_topology" if !shards.is_empty() && self.count_first_data_rounds() == 0);
             probe!("store.step_overlapped_data_shard" if !shards.is_empty() && self.count_first_data_rounds() > 0);
@@ -181,9 +183,7 @@ impl Steps {
     }
 
     fn start_round(&mut self, shard: ShardId, round: Round) {
-        let mailboxes = self.mailboxes.entry(round.step_index).or_default();
-        let mut batches = mailboxes.remove(&shard).unwrap_or_default();
-        batches.sort_by_key(|&(sender, _)| sender);
+        let batches = take_input(self.mailboxes.entry(round.step_index).or_default(), shard, round);
         let (job, token) = (self.description.clone(), self.tokens.get(&shard).copied());
         let call = self.merges.clone().call_step(shard, StepRequest { job, token, round, batches }, self.timeouts);
         self.replies.push(Box::pin(call));
@@ -223,6 +223,17 @@ impl Steps {
             self.result = Err(JobError::Step(ShardId::TOPOLOGY, StepError::Aborted));
         }
     }
+}
+
+/// Removes the input of `round` on `shard`, in the order of the senders. The topology shard's is left for the last round of the step,
+/// because the answer to it can depend on the messages of all data shards.
+fn take_input(mailboxes: &mut Mailboxes, shard: ShardId, round: Round) -> Vec<(ShardId, Batch)> {
+    let batches = mailboxes.remove(&shard).unwrap_or_default().into_iter();
+    let (mut input, remainder): (Vec<_>, Vec<_>) =
+        batches.partition(|&(sender, _)| round.is_last_of_step || sender != ShardId::TOPOLOGY);
+    mailboxes.extend((!remainder.is_empty()).then_some((shard, remainder)));
+    input.sort_by_key(|&(sender, _)| sender);
+    input
 }
 
 /// Counts how long the steps of a merge took, and for how long it waited for the topology shard, and for half, 90% and all of the data
@@ -285,5 +296,21 @@ impl Merges {
                 _ => error = StepError::NoReply,
             }
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn early_round_leaves_the_messages_of_the_topology_shard() {
+        let batches = [3, 0, 2].map(|sender| (ShardId(sender), Batch::Delivered(FIRST_ROUND)));
+        let mut mailboxes = Mailboxes::from([(ShardId(1), batches.into())]);
+        let senders = [EARLY_ROUND, Round { is_last_of_step: true, ..EARLY_ROUND }].map(|round| {
+            Vec::from_iter(take_input(&mut mailboxes, ShardId(1), round).into_iter().map(|(sender, _)| sender.0))
+        });
+        assert_eq!(senders, [vec![2, 3], vec![0]]);
+        assert!(mailboxes.is_empty());
     }
 }

@@ -33,6 +33,16 @@ of 0.5 s limits all local calls. The test `site_that_can_keep_up_merges_whole_cu
 A backlog of 1.7 million from one origin was replayed into three nodes with six shards, on 7 cores of a busy machine. The rate was 333,000 and 246,000 a second before, and
 231,000 with the first two changes. That shows nothing, except that an overlap needs idle processors. A merge of 207,000 operations kept the drafts of 71,000 records.
 
+Five sites of 40 machines then ran 30,000 calls a second again, with the fix for slow nodes, the first three changes, the rule for blocked calls and other work of this release, on other machines.
+Each row is one run, and gives the range of the five sites. **The gains of the single changes were not measured**, nor was a catch-up at this size.
+
+| | Merged per second | Age of a cut at its start, ms | One merge, ms |
+|---|---|---|---|
+| Before | 21,000 to 96,000, with stops of up to 50 s | 326 to 1,149 | 636 to 1,667 |
+| After | 135,000 to 146,000, without a stop | 75 to 245 | 350 to 1,006 |
+
+At the site with the largest cuts, steps kept the drafts of 18,900 records a second, and discarded 78.
+
 ## Wrong guess
 
 I took the order of the messages in step 1 to be free. The first version gave an early round whatever had arrived, also from the topology shard. A shard then reported a
@@ -51,3 +61,7 @@ merged. The topology shard's messages now always come last: `early_round_leaves_
 
 The topology shard's steps, the commit and the rounds for races are still in series. In that catch-up they took 333, 68 and 55 ms of a merge, and the topology shard
 alone would need 29 s for the backlog.
+
+**Visibility at the peak is still seconds.** A merge needs 6 to 7 µs for each operation, so it is busy for 85% to 95% of the time, and whole cuts settle at 350 to 1,000 ms. At the site with the
+largest cuts, the median data shard worked for 95 ms of a merge and answered after 230. The rest is round trips, the log, and the wait for each receiver of a direct message to confirm it. They
+were not measured apart. That confirmation lets one slow node delay all senders, and is the next thing to remove.

@@ -112,6 +112,7 @@ describe the code as it was when they were written. [The manual](../README.md#do
 - [Catch-up became slower than in 0.3.0](catch-up-regression.md)
 - [The decay under sustained load](sustained-load.md)
 - [History that expires without being rewritten](history-expiry.md)
+- [The waits of the topology shard](topology-waits.md)
 - [The topology shard](topology-shard.md)
 - [Merges on a second copy of the topology](topology-worker.md)
 - [The apply path](apply-path.md)

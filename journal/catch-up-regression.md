@@ -102,7 +102,7 @@ A move still waits if the merge has logged its `Prepare` without one of those lo
 locks and without the comparison of barriers. In a small catch-up on busy cores, 3 to 5 moves a second passed, and 1 to 6 calls still waited; their locks were not examined.
 
 The other direction remains: the merge waits for the local moves in flight that hold a lock on one of those ancestors. At 30,000 calls a second on 200 machines, the search took 27% of the time,
-mostly in that wait, and beside step 1 of the data shards. That run had the defect above, so it locked more than it needed.
+mostly in that wait, and beside step 1 of the data shards. That run had the defect above, so it locked more than it needed. [That wait is now removed](topology-waits.md).
 
 ## The cost of filesets
 

@@ -98,7 +98,6 @@ What remains is the evaluation of dependent records, 17 µs each and serial. Its
 
 ## Open points
 
-- Loading the previous cut is now the largest serial part. The copy could load a cut before its commit, and undo that after an abort. Not built.
 - A site whose directories are mostly in unions merges about 60,000 of them a second. Independent unions could be evaluated side by side only on separate copies.
 - The locks of a cut are still held from step 0.
 - The commit of a cut is one turn of 0.7 µs for each operation, 40 ms for the largest. Half of that is page faults. The shard cannot use sorted runs until both copies read their rows from one.

@@ -31,7 +31,7 @@ const LOAD_TIMEOUT: Duration = Duration::from_millis(300);
 const LOAD_POLL_INTERVAL: Duration = Duration::from_millis(10);
 
 /// An encoded record, or `None` if it is purged.
-type DirectoryRow<'a> = (Inode, Option<&'a [u8]>);
+pub(crate) type DirectoryRow<'a> = (Inode, Option<&'a [u8]>);
 
 /// The deferred rows of one transaction.
 #[derive(Default)]
@@ -62,7 +62,7 @@ fn decode_key(key: &[u8]) -> Option<Inode> {
     if let RowKey::Directory(inode) = RowKey::decode(key)? { Some(inode) } else { None }
 }
 
-fn decode_write(write: Write<&[u8]>) -> Option<DirectoryRow<'_>> {
+pub(crate) fn decode_write(write: Write<&[u8]>) -> Option<DirectoryRow<'_>> {
     match write {
         Write::Insert { key, value } | Write::Put { key, value } => Some((decode_key(key)?, Some(value))),
         Write::Delete { key } => Some((decode_key(key)?, None)),

@@ -11,7 +11,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard, Once, RwLock, RwLockWriteGuard};
 use std::time::Duration;
 
-use pandofs_crdt::{Inode, RecordSummary, Topology};
+use pandofs_crdt::{Inode, Topology};
 use pandofs_runtime::{SharedRuntime, probe};
 use pandofs_storage::{ScanLimit, Table};
 use pandofs_store::{JobAborted, JobStep, Write, WriteBatch};
@@ -22,6 +22,7 @@ use crate::collection::directory_index::DirectoryIndex;
 use crate::path_changes::PathChangeIndex;
 use crate::rows::{RowKey, decode_stored, ranges};
 use crate::search_access::SearchAccessIndex;
+use crate::topology_preload::{Preload, RecordChange};
 
 /// A page of the table has this many times the rows that the event loop applies itself.
 const PAGE_FACTOR: usize = 16;
@@ -71,15 +72,16 @@ struct Queue {
 /// Rows that the topology has, and each of their records before and after.
 struct IndexUpdate {
     rows: Queue,
-    records: Vec<(Inode, Option<RecordSummary>, Option<RecordSummary>)>,
+    records: Vec<RecordChange>,
 }
 
-/// The copy of one table. A thread locks `topology` before `indexes`.
+/// The copy of one table. A thread locks `topology` before `indexes`. The event loop locks `preload` too, so no thread keeps that while it works.
 #[derive(Default)]
 struct Shared {
     topology: RwLock<Topology>,
     indexes: Mutex<Indexes>,
     queue: Mutex<Queue>,
+    preload: Mutex<Preload>,
     index_queue: Mutex<Vec<IndexUpdate>>,
     is_loaded: AtomicBool,
 }
@@ -89,9 +91,6 @@ impl Shared {
     fn update_topology(&self) -> RwLockWriteGuard<'_, Topology> {
         let mut topology = self.topology.write().expect(POISON_MESSAGE);
         let rows = mem::take(&mut *self.queue.lock().expect(POISON_MESSAGE));
-        if rows.row_count == 0 {
-            return topology;
-        }
         let mut directories: Vec<(Inode, Option<&[u8]>)> = Vec::with_capacity(rows.row_count);
         for write in rows.writes.iter() {
             let value = get_written_value(&write);
@@ -103,12 +102,22 @@ impl Shared {
                 _ => {}
             }
         }
-        let mut records = Vec::with_capacity(directories.len());
-        topology.load_rows(directories, self.is_loaded.load(Ordering::Relaxed), |inode, before, after| {
-            records.push((inode, before.cloned(), after.cloned()));
-        });
-        self.index_queue.lock().expect(POISON_MESSAGE).push(IndexUpdate { rows, records });
+        let is_complete = self.is_loaded.load(Ordering::Relaxed);
+        let records = self.take_preload().load_committed_rows(&mut topology, &directories, is_complete);
+        if rows.row_count > 0 {
+            self.index_queue.lock().expect(POISON_MESSAGE).push(IndexUpdate { rows, records });
+        }
         topology
+    }
+
+    fn take_preload(&self) -> Preload {
+        mem::take(&mut *self.preload.lock().expect(POISON_MESSAGE))
+    }
+
+    fn load_requested_rows(&self) {
+        let topology = &mut *self.topology.write().expect(POISON_MESSAGE);
+        let preload = self.take_preload().load_requested_rows(topology);
+        *self.preload.lock().expect(POISON_MESSAGE) = preload;
     }
 
     /// Applies what [`Self::update_topology`] has applied to the topology.
@@ -220,6 +229,24 @@ impl TopologyWorker {
         });
         self.shared.borrow().enqueue_writes(writes);
         self.apply_long_queue();
+    }
+
+    /// [Preloads](crate::topology_preload) `rows`, which the job has written, on another thread. It must follow a computation of the job.
+    pub fn preload_rows(self: &Rc<Self>, step: &JobStep, rows: WriteBatch) {
+        let (worker, user, shared) = (self.clone(), self.users.clone(), self.shared.borrow().clone());
+        if rows.iter().nth(self.max_inline_row_count).is_none() {
+            return;
+        }
+        *shared.preload.lock().expect(POISON_MESSAGE) = Preload::Requested(rows);
+        let (loading, job_end) =
+            (self.run_in_background(&shared, Shared::load_requested_rows), step.wait_for_job_end());
+        self.runtime.spawn(async move {
+            loading.await;
+            job_end.await;
+            worker.run_in_background(&shared, Shared::apply_queues).await;
+            drop((user, shared));
+            worker.apply_long_queue();
+        });
     }
 
     /// Each call of the result returns the time since the previous one, for the counters of a job's phases.

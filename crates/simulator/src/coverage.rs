@@ -72,6 +72,8 @@ pub const PROBES: &[(&str, u64)] = &[
     ("namespace.placements_pruned", 200),
     ("namespace.purge_deferred", 200),
     ("namespace.predecessor_received", 20_000),
+    ("namespace.preloaded_rows_kept", 200),
+    ("namespace.preloaded_rows_undone", 2000),
     ("namespace.record_bytes_accessed", 200),
     ("namespace.reported_move_restored", 5000),
     ("namespace.revival_followed", 200),

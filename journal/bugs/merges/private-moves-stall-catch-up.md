@@ -9,7 +9,10 @@ the time budget, so the cuts shrank to their minimum. Every merge also iterated 
 the departures that it meets. It falls back to all of them once it has made more visits than there are. The index has the exposing rows by site and time,
 so a merge skips the observed ones.
 
-**Cost.** At most one more visit for each row that was compared before. The first merge after a partition still checks each local move once, and a cut
+**Cost.** At most one more visit for each row that was compared before. A [maintenance job](../../topology-waits.md) checks each local move once, and a cut
 that does move a directory above all those departures still compares them.
 
 **Tests.** `private_moves_stall_catch_up` and `moves_out_of_a_private_directory_are_not_compared_with_a_cut_in_another_subtree`.
+
+**The case has no verdict yet.** Its six jobs make 1.44 million calls in series, at 1.8 ms each on seven cores. That was 1,900 calls a second, without a decline in the first 66 s.
+So the load alone needs about 760 of the case's 900 s. With 24 mounts on a busy machine it was no faster, and was stopped before the partition healed.

@@ -103,11 +103,15 @@ impl Collection {
         state: &NodeState,
         step: &mut JobStep,
     ) -> Result<BTreeMap<ShardId, Vec<Inode>>, JobAborted> {
+        let (through, leased_count) = (find_purgeable_timestamp(state), state.leased_tombstone_count.get());
+        // The computation would wait until the index has the previous cut.
+        if step.has_backlog && through == state.exhausted_purge_timestamp.get() {
+            return Ok(BTreeMap::new());
+        }
         let garbage_count = state.topology_worker.try_access_copy(|copy| copy.index.get_new_garbage_count());
         if garbage_count.is_some_and(|count| count > MIN_BATCH_SIZE) {
             step.offload_computations()?;
         }
-        let (through, leased_count) = (find_purgeable_timestamp(state), state.leased_tombstone_count.get());
         let choose_candidates = move |copy: &mut JobTopology| {
             let batch_size = MAX_BATCH_SIZE.min(MIN_BATCH_SIZE + copy.index.take_new_garbage_count());
             (batch_size, through.map(|through| list_candidates(copy, through, batch_size + leased_count)))
@@ -115,6 +119,7 @@ impl Collection {
         let commits = state.topology_worker.record_commits();
         let candidates;
         (self.batch_size, candidates) = state.topology_worker.run_computation(step, choose_candidates).await?;
+        state.exhausted_purge_timestamp.set(through.filter(|_| candidates.as_ref().is_some_and(Vec::is_empty)));
         let (mut partitions, mut counts, mut leased_count) = (BTreeMap::<_, Vec<_>>::new(), Counts::default(), 0);
         // The candidates to which a remaining record refers.
         let mut referenced = HashSet::default();

@@ -136,8 +136,9 @@ impl JobWorker for MergeWorker {
                     let mut take_time = state.topology_worker.start_timer();
                     self.exposure = exposure::ExposureCheck::start(state, step, &mut self.draft).await?;
                     count!("merges.topology_phases.search_us", time: take_time());
-                    self.draft.write_records(step);
+                    let rows = self.draft.write_records(step);
                     mem::take(&mut self.collection).prune_records(state, step).await?;
+                    state.topology_worker.preload_rows(step, rows);
                     count!("merges.topology_phases.prune_us", time: take_time());
                     topology::schedule_next_step(step);
                 }

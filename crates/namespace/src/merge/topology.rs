@@ -241,8 +241,10 @@ impl Draft {
     }
 
     /// Step 1, during which the other shards assign names. Step 2 writes a record again if a report changes it.
-    pub fn write_records(&mut self, step: &mut JobStep) {
-        step.write_all(mem::take(&mut self.rows));
+    /// Returns the rows.
+    pub fn write_records(&mut self, step: &mut JobStep) -> WriteBatch {
+        step.write_all(self.rows.clone());
+        mem::take(&mut self.rows)
     }
 
     fn find_index(&self, inode: Inode) -> Option<usize> {

@@ -17,7 +17,7 @@ use pandofs_store::{JobAborted, JobCommit, JobStep};
 use smallvec::smallvec;
 
 use super::exposure::OperationContexts;
-use super::topology::Draft;
+use super::topology::{Draft, Races};
 use crate::application::NodeState;
 use crate::path_changes::{CheckState, PathChangeKey, write_path_change};
 use crate::stream::{Annotations, encode_operation};
@@ -39,27 +39,39 @@ pub(super) async fn check_undone_moves(
     step: &mut JobStep,
     draft: &mut Draft,
 ) -> Result<(), JobAborted> {
-    let reports = mem::take(&mut draft.races.reports);
-    if reports.is_empty() && draft.get_effects().parents.is_empty() {
+    if draft.races.reports.is_empty() && draft.get_effects().parents.is_empty() {
         return Ok(());
     }
-    let mut stored_departures = Vec::new();
-    if !reports.is_empty() {
-        let keys = Vec::from_iter(reports.iter().map(|(report, parent)| (*parent, report.directory)));
-        let list_departures = move |copy: &mut JobTopology| {
-            let list_timestamps =
-                |(parent, directory)| Vec::from_iter(copy.path_changes.list_departure_timestamps(parent, directory));
-            Vec::from_iter(keys.into_iter().map(list_timestamps))
-        };
-        stored_departures = state.topology_worker.run_computation(step, list_departures).await?;
-    }
-    state.topology.catch_up(step).await?;
-    let mut departures: HashMap<(Inode, Inode), Vec<Timestamp>> = HashMap::default();
-    for change in &draft.races.path_changes {
-        step.yield_if_due().await?;
-        change.former_parent.iter().for_each(|&parent| {
-            departures.entry((parent, change.directory)).or_default().push(change.timestamp);
-        });
+    let (stamp, mut moved_draft) = (state.create_stamp(step.generate_timestamp()), mem::take(draft));
+    let computation = state.topology_worker.run_computation(step, move |copy| {
+        moved_draft.races.restorations = list_restorations(copy, &moved_draft, stamp.timestamp);
+        let find_parent = |&inode: &Inode| Some((inode, moved_draft.get_merged_parent(copy.topology, inode)?));
+        (Vec::from_iter(moved_draft.get_effects().popped.iter().filter_map(find_parent)), moved_draft)
+    });
+    let popped;
+    (popped, *draft) = computation.await?;
+    let Races { restorations, path_changes, reports, .. } = &mut draft.races;
+    let restored = Vec::from_iter(restorations.iter().map(|each| (each.inode, each.sources[0])));
+    path_changes.extend(reports.drain(..).map(|(report, _)| report));
+    step.set_commit_hook(move |commit| record_undone_moves(commit, stamp, &popped, &restored))
+}
+
+/// `merge_timestamp` is the cause of those that have no report. Lifting it also lifts the earlier reports of this site, from which
+/// another site can restrict the directory later.
+fn list_restorations(copy: &JobTopology, draft: &Draft, merge_timestamp: Timestamp) -> Vec<Relocation> {
+    let (topology, Races { path_changes, reports, .. }) = (copy.topology, &draft.races);
+    let find_shown_parent = |&(inode, target): &(Inode, Inode)| {
+        let shown = topology.get_parent(inode).filter(|&parent| parent != target && topology.is_popped(inode))?;
+        Some((inode, shown, target))
+    };
+    let moved = Vec::from_iter(draft.get_effects().parents.iter().filter_map(find_shown_parent));
+    // The departures of the cut, by former parent and directory.
+    let keys = moved.iter().map(|&(inode, shown, _)| (shown, inode));
+    let keys = keys.chain(reports.iter().map(|(report, parent)| (*parent, report.directory)));
+    let mut departures = HashMap::from_iter(keys.map(|key| (key, Vec::new())));
+    for change in path_changes {
+        let timestamps = change.former_parent.and_then(|parent| departures.get_mut(&(parent, change.directory)));
+        timestamps.into_iter().for_each(|timestamps| timestamps.push(change.timestamp));
     }
     let create_restoration = |inode, source, target, cause| Relocation {
         inode,
@@ -68,36 +80,21 @@ pub(super) async fn check_undone_moves(
         causes: smallvec![cause],
     };
 
-    // Lifting this cause also lifts the earlier reports of this site, from which another site can restrict the directory later.
-    let (stamp, mut restorations) = (state.create_stamp(step.generate_timestamp()), Vec::new());
-    for &(inode, target) in &draft.get_effects().parents {
-        step.yield_if_due().await?;
-        let topology = state.topology.borrow();
-        let shown = topology.get_parent(inode).filter(|&parent| parent != target && topology.is_popped(inode));
-        let source = shown.filter(|&parent| !departures.contains_key(&(parent, inode)));
-        restorations.extend(source.map(|source| create_restoration(inode, source, target, stamp.timestamp)));
-    }
-    for (&(ref report @ PathChange { directory, timestamp, .. }, source), stored) in
-        reports.iter().zip(stored_departures)
-    {
-        step.yield_if_due().await?;
-        let topology = state.topology.borrow();
-        let merged = departures.get(&(source, directory)).into_iter().flatten().copied();
+    let restored = moved.into_iter().filter(|&(inode, shown, _)| departures[&(shown, inode)].is_empty());
+    let mut restorations = Vec::from_iter(
+        restored.map(|(inode, shown, target)| create_restoration(inode, shown, target, merge_timestamp)),
+    );
+    for &(ref report @ PathChange { directory, timestamp, .. }, source) in reports {
+        let merged = departures[&(source, directory)].iter().copied();
         // The row of an earlier restoration has the timestamp of no placement.
         let has_departed = merged
-            .chain(stored)
-            .any(|departure| !has_observed(report, departure) && draft.has_placement(&topology, directory, departure));
-        let target = draft.get_merged_parent(&topology, directory).filter(|&parent| parent != source && !has_departed);
+            .chain(copy.path_changes.list_departure_timestamps(source, directory))
+            .any(|departure| !has_observed(report, departure) && draft.has_placement(topology, directory, departure));
+        let target = draft.get_merged_parent(topology, directory).filter(|&parent| parent != source && !has_departed);
         probe!("namespace.reported_move_restored" if target.is_some());
         restorations.extend(target.map(|target| create_restoration(directory, source, target, timestamp)));
     }
-
-    let find_parent = |&inode: &Inode| Some((inode, draft.get_merged_parent(&state.topology.borrow(), inode)?));
-    let popped = Vec::from_iter(draft.get_effects().popped.iter().filter_map(find_parent));
-    let restored = Vec::from_iter(restorations.iter().map(|each| (each.inode, each.sources[0])));
-    draft.races.restorations = restorations;
-    draft.races.path_changes.extend(reports.into_iter().map(|(report, _)| report));
-    step.set_commit_hook(move |commit| record_undone_moves(commit, stamp, &popped, &restored))
+    restorations
 }
 
 fn has_observed(report: &PathChange, other: Timestamp) -> bool {

@@ -21,7 +21,7 @@ use crate::{isolate_sites, merge_sites, start_cluster};
 
 const ROOT: Inode = Inode::ROOT;
 
-fn count_probe(probe_name: &'static str) -> Rc<Cell<usize>> {
+pub fn count_probe(probe_name: &'static str) -> Rc<Cell<usize>> {
     let count = Rc::new(Cell::new(0));
     let observed = count.clone();
     set_observer(Some(Box::new(move |name, _| observed.update(|count| count + usize::from(name == probe_name)))));

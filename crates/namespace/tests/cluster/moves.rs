@@ -10,12 +10,14 @@ use pandofs_crdt::testing::SITE_NAMES;
 use pandofs_namespace::rows::RowKey;
 use pandofs_protocol::{Call, Error, Inode, Reply};
 use pandofs_runtime::codec::decode;
+use pandofs_runtime::probe::{ARE_PROBES_ENABLED, set_observer};
 use pandofs_runtime_sim::{LinkConditions, Simulation};
 use pandofs_server::{NodeOptions, SimulatedCluster};
 use pandofs_storage::KeyRange;
 use pandofs_store::SiteSnapshot;
 use pandofs_transport::{Layout, ShardId, SiteId};
 
+use crate::exposure_search::count_probe;
 use crate::session::{Session, to_text};
 use crate::tree::read_common_tree;
 use crate::{DATA_SHARD_COUNT, isolate_sites, merge_sites, start_cluster};
@@ -264,5 +266,32 @@ fn write_makes_a_revived_directory_live_on_any_shard() {
             p.write_file(file, "edit").await.unwrap();
         }
         assert_eq!(p.list_conflicts().await, []);
+    });
+}
+
+/// The second merge evaluates its records again in step 2, because site 0 has put a file into a directory that it removes.
+#[test]
+fn preloaded_rows_are_kept_only_for_their_commit() {
+    Simulation::run(1, async |simulation| {
+        let cluster = start_slow_cluster(simulation, 2, Duration::ZERO).await;
+        let [local, remote] = [0, 1].map(|site_index| Session::open(&cluster, site_index));
+        simulation.sleep(Duration::from_secs(1)).await;
+        isolate_sites(simulation);
+        let [first, second] = [create_chain(&remote, "a", 3).await, create_chain(&remote, "b", 3).await];
+        let kept_count = count_probe("namespace.preloaded_rows_kept");
+        cluster.pull_operations(SiteId(0), &[SiteId(1)]).await;
+        local.create_file(first[2], "file", "").await.unwrap();
+        assert!(!ARE_PROBES_ENABLED || kept_count.get() > 0);
+
+        remote.remove(first[1], "a", true).await.unwrap();
+        remote.rename((Inode::ROOT, "a"), (second[2], "a")).await.unwrap();
+        // The rows are then loaded before the other shards have ended step 1.
+        simulation.set_lan_conditions(LinkConditions::with_delay(ROUND_TRIP / 2, Duration::ZERO));
+        let undone_count = count_probe("namespace.preloaded_rows_undone");
+        cluster.pull_operations(SiteId(0), &[SiteId(1)]).await;
+        set_observer(None);
+        assert!(!ARE_PROBES_ENABLED || undone_count.get() > 0);
+        merge_sites(&cluster).await;
+        assert!(read_common_tree(&cluster).await.contains_key("b/b/b/a/a/a/file"));
     });
 }

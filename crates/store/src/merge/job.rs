@@ -225,6 +225,12 @@ impl JobStep {
         self.resume()
     }
 
+    /// Ends once this shard has applied or aborted the job, or this node has lost the shard.
+    pub fn wait_for_job_end(&self) -> impl Future<Output = ()> + use<> {
+        let (leader, id) = (self.leader.clone(), self.id);
+        async move { _ = leader.wait_for_transactions(vec![id]).await }
+    }
+
     /// Frees `value` on another thread, if computations run there.
     pub fn drop_in_background(&self, value: impl Send + 'static) {
         if self.pool.thread_count > 0 {

@@ -18,7 +18,7 @@ Each cell has the median and the range of the three runs. Regressions come first
 | Shared log, 4 mounts, median latency, ms | 11.6 (11.5 to 13.4) | 11.5 (10.3 to 12.0) | 0.99 |
 | Shared log, 4 mounts, maximum latency, ms | 33 (23 to 44) | 22 (21 to 24) | 0.67 |
 
-The SQLite inserts take about twice as long. Only their ranges do not overlap. The cause was not investigated.
+The SQLite inserts take about twice as long. Only their ranges do not overlap. [The cause](#three-commits-for-an-insert) was found later.
 
 In the third run of 6264d7f5, the virtual CPUs waited 22 s for the host, against less than 0.5 s in every other run. That run gave the
 26.68 s, the 259 appends/s and the 240.9 ms. The other two took 13.16 s and 15.15 s for the inserts.
@@ -51,3 +51,45 @@ cat "$summary_file"
 ```
 
 In every run, the table had 2,000 rows, and the shared logs had each line once and in order.
+
+## Three commits for an insert
+
+A log of the mount's calls gave 1,818 commits for 600 inserts, against 611 with 0.4.0. The requests of the kernel are the same, except for one more write-back.
+SQLite stores to its mapped index under two exclusive locks: a read mark before the transaction, and the header after the `fsync`. Since
+[an unlock commits its stores](bugs/locks/unlock-precedes-commit-of-stores.md), each is a commit, and the index has 32 KiB, so each first waits for a chunk write.
+**The regression is the price of that fix, and it remains.** A commit in the background would bring the loss back.
+
+So only the cost of each commit was lowered. One build had a switch for each change. These are seconds on the idle machine, as the median and the range of three runs.
+
+| Build | 400 inserts, WAL | 100 inserts, rollback journal |
+|---|---|---|
+| All four changes | 2.42 (2.35 to 2.49) | 0.89 (0.86 to 0.94) |
+| Without [zeros after short appends to a segment](writing-tools.md#chunk-writes) | 3.08 (2.85 to 3.17) | 0.92 (0.90 to 0.95) |
+| With four calls on a control thread for an unlock, in place of one | 2.49 (2.39 to 2.86) | 0.92 (0.90 to 0.93) |
+| With polling that ends at each request of another thread | 2.48 (2.47 to 3.05) | 0.95 (0.89 to 1.07) |
+| Without caching the client's own small chunks, which saves a read in each transaction with a journal | 2.88 (2.29 to 3.37) | 1.04 (0.89 to 1.04) |
+| Not kept: chunk writes send [polling hints](polling-nodes.md), and run on the loop's log thread | 2.61 (2.33 to 2.89) | 1.58 (0.98 to 1.61) |
+
+Only the zeros gain more than the noise. The guess for the control calls had been 12%, from a trace on a busy machine.
+
+What stands in the way is the chunk write before each commit. A manifest that holds small overwrites itself would save it for the index, but mounts of 0.4.0 could not read that.
+
+## After those changes
+
+The same kind of machine ran 273e06c7 and commit 398be95e with those four changes, alternately and three times each. It was faster than in the first runs, also for 0.4.0.
+
+| Measurement | 273e06c7 | With the changes | Ratio of medians |
+|---|---|---|---|
+| Shared log, 64 mounts, appends/s | 322 (279 to 326) | 137 (133 to 140) | 0.43 |
+| 2,000 SQLite inserts in WAL mode, s | 5.09 (4.81 to 5.12) | 11.77 (10.57 to 12.39) | 2.31 |
+| Shared log, 4 mounts, appends/s | 361 (332 to 393) | 666 (610 to 711) | 1.84 |
+| `dd` of 512 MiB with `fsync`, MB/s | 785 (756 to 830) | 793 (737 to 795) | 1.01 |
+
+**The log of 64 mounts is a new regression, and its cause is not confirmed.** The suspect is the [cycles of an event loop](event-loop-cycles.md), which count the calls that
+only wait for the delegation as pending. Polling was not on the list of suspects, because each of those mounts pauses for far longer than 10 ms.
+
+[The tools](../docs/mount-performance.md#tools) have overlapping ranges in both versions, except for SQLite in WAL mode, `find` (0.15 s against 0.13 s) and serial `gcc` (1.80 s against 1.62 s).
+Their requests and calls for each file are those of 0.4.0, apart from one `getsid` for each open.
+
+The cluster had `--sites 1 --mounts 3`. It ran `scripts/bench-tree MOUNT 1000` without its step `venv`, the inserts above, `scripts/bench-reads` on the three mounts,
+and `dd bs=1M conv=fsync` from random bytes. `scripts/bench-shared-log 64 3` followed.

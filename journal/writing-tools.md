@@ -62,6 +62,14 @@ mount and the nodes, and the profile is flat: the leader 35%, the mount 28%, eac
 
 **The search** reads `/proc` for each thread of the host. With 31 at once it outlasted the second for which its result holds, so each later commit searched again.
 
+## Chunk writes
+
+A small chunk was appended to its segment, and an `fdatasync` that lengthens a file also saves its metadata. Three processes that each wrote 8 KiB at the same time
+took 470 to 580 µs for an append, 230 to 250 µs for an overwrite, and 210 to 240 µs for an overwrite with `O_DIRECT` and `O_DSYNC`. That was on ext4 and a busy machine.
+
+So a run of short appends now writes up to 1 MiB of zeros ahead. Their length is at most half of that run, because a fixed length would be written again
+after each large chunk. [SQLite in WAL mode](cost-of-0.5.0.md#three-commits-for-an-insert) takes 21% less time with them.
+
 ## Not kept
 
 Untar and `cp -a` of 400 files, in seconds, with one switch each:

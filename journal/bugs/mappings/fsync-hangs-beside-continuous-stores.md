@@ -8,4 +8,5 @@
   tell a distribution's kernel with that change from one without it, and a wrong guess loses stores.
 - **Fix.** If the probes have not ended after 30 ms, the mount drops the pages. That suspends fills, so no page becomes dirty again. The timeout only
   selects between two complete ways to collect the stores.
+- **Later.** A commit now omits the probe if the kernel's own version is at least 6.16 and `sync_file_range` has succeeded. An earlier kernel with that change still gets the probe.
 - **Test.** `tests/cases/calls_end_beside_continuous_stores.py` makes each call that holds the inode lock. Without the fix, its first call hangs.

@@ -47,7 +47,7 @@ At the site with the largest cuts, steps kept the drafts of 18,900 records a sec
 
 I took the order of the messages in step 1 to be free. The first version gave an early round whatever had arrived, also from the topology shard. A shard then reported a
 removed directory as empty before a late data shard had sent its file, and the directory was not revived. One of 400 simulator seeds found that before the change was
-merged. The topology shard's messages now always come last: `early_round_leaves_the_messages_of_the_topology_shard`.
+merged. The topology shard's messages [now always come last](bugs/merges/late-shard-loses-moved-file.md).
 
 ## Not built
 

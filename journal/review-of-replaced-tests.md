@@ -278,7 +278,7 @@ A model that had written none of this code read the tests that were changed from
 |---|---|---|
 | The storage model's `ErrorAfterWrite`, removed in efd8884a | **Partly.** Failures are as frequent, but no random sequence now recovers from a checkpoint that has returned an error. `retry_is_right_even_if_the_failed_checkpoint_has_replaced_the_manifest` covers that on the real engine, in one sequence without `clear`, `discard_range` or a compaction. | It showed a failed checkpoint to readers, which `Directory::commit` never does. Its half for recovery was right. |
 | `sliding_retention_rewrites_each_history_row_rarely`, a8f0a04b | **Weaker for files:** 80 instead of 32. Stricter for bytes: 70 MB written instead of 130, and 6 MB stored instead of 12. | No. A family now [keeps up to 64 history files](history-expiry.md#decisions) on purpose, and 80 still finds unbounded growth. |
-| The new tests of drafts in `overlapped_merges.rs`, rewritten in 0031504e | **Slightly weaker in its check.** A lost link showed in the final count, while a lost `chmod` is hidden by the next one of that file. It now checks both sites. | Its records grew too large for drafts. |
+| The new tests of drafts in `overlapped_merges.rs`, rewritten in 0031504e | **Slightly weaker in its check.** A lost link showed in the final count, while a lost `chmod` is hidden by the next one of that file. It now checks both sites. After this review, its calls set the mode and the mtime in turns, and each reply must show both. Both tests fail if outdated drafts are kept. | Its records grew too large for drafts. |
 | The new `calls_with_priority_do_not_stop_merges`, 28e39119 | Yes. The loop now ends at 100 calls, at which the assertion fails. | It could run forever instead of failing. |
 | The planted bugs `chunk_acknowledged_before_fsync` and `open_file_evicted_edits_rebased` | Yes. Each returns at the same point of its function. | The code around them has moved. |
 | The simulator's probes and request delay; the fixtures of the chunk, client, ledger and storage tests | Yes. They are additions that are off by default, or changes of signatures. No threshold or seed has changed. | - |

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use futures_util::future::{join_all, join3};
 use pandofs_fsck::check_cluster;
-use pandofs_protocol::Inode;
+use pandofs_protocol::{AttributeChanges, Attributes, FileTime, Inode, TimeUpdate};
 use pandofs_runtime::probe::{ARE_PROBES_ENABLED, set_observer};
 use pandofs_runtime_sim::{LinkConditions, Simulation, select_seeds};
 use pandofs_server::{NodeOptions, SimulatedCluster};
@@ -22,7 +22,24 @@ const FILE_COUNT: usize = 160;
 const WRITER_COUNT: usize = 8;
 const TARGET: SiteId = SiteId(1);
 
-/// The backlog adds a link to each file, while the merging site changes their modes. Returns the probes that were reached.
+/// The mode and the mtime that a file has after `change_count` changes, which set them in turns.
+fn compute_expected_values(change_count: u16) -> (u16, FileTime) {
+    (0o600 + change_count.div_ceil(2) % 0o200, FileTime { seconds: (change_count / 2).into(), nanoseconds: 0 })
+}
+
+/// Makes the next change of `file`. Its reply has the value of the previous one, so no change hides the loss of another.
+async fn change_file(session: &Session, file: Inode, change_count: &Cell<u16>) {
+    change_count.update(|count| count + 1);
+    let (mode, mtime) = compute_expected_values(change_count.get());
+    let changes = match change_count.get() % 2 {
+        0 => AttributeChanges { mtime: Some(TimeUpdate::At(mtime)), ..AttributeChanges::default() },
+        _ => AttributeChanges { mode: Some(mode), ..AttributeChanges::default() },
+    };
+    let attributes = session.set_attributes(file, changes).await.unwrap();
+    assert_eq!((attributes.mode, attributes.mtime), (mode, mtime), "{file:?} after change {}", change_count.get());
+}
+
+/// The backlog adds a link to each file, while the merging site changes their attributes. Returns the probes that were reached.
 fn merge_backlog(seed: u64, has_crashes: bool) -> BTreeSet<&'static str> {
     let probes = Rc::new(RefCell::new(BTreeSet::new()));
     let reached = probes.clone();
@@ -33,7 +50,12 @@ fn merge_backlog(seed: u64, has_crashes: bool) -> BTreeSet<&'static str> {
         let ([remote, local], mut files) = ([0, 1].map(|site_index| Session::open(&cluster, site_index)), Vec::new());
         for index in 0..FILE_COUNT {
             let directory = remote.make_directory(ROOT, &index.to_string()).await.unwrap();
-            files.push((directory, remote.create_file(directory, "file", "").await.unwrap(), Cell::new(0o644)));
+            let (file, (mode, mtime)) =
+                (remote.create_file(directory, "file", "").await.unwrap(), compute_expected_values(0));
+            let changes =
+                AttributeChanges { mode: Some(mode), mtime: Some(TimeUpdate::At(mtime)), ..Default::default() };
+            remote.set_attributes(file, changes).await.unwrap();
+            files.push((directory, file, Cell::new(0)));
         }
         merge_sites(&cluster).await;
         isolate_sites(simulation);
@@ -48,12 +70,11 @@ fn merge_backlog(seed: u64, has_crashes: bool) -> BTreeSet<&'static str> {
             merge_sites(&cluster).await;
             has_merged.set(true);
         };
-        let change_modes = async |files: &[(Inode, Inode, Cell<u16>)]| {
+        let change_files = async |files: &[(Inode, Inode, Cell<u16>)]| {
             let session = Session::open(&cluster, TARGET.0);
             while !has_merged.get() {
-                let (_, file, mode) = &files[simulation.generate_random_below(files.len() as u64) as usize];
-                mode.update(|mode| (mode + 1) % 0o1000);
-                session.set_mode(*file, mode.get()).await.unwrap();
+                let (_, file, change_count) = &files[simulation.generate_random_below(files.len() as u64) as usize];
+                change_file(&session, *file, change_count).await;
             }
         };
         let crash_leaders = async {
@@ -64,13 +85,13 @@ fn merge_backlog(seed: u64, has_crashes: bool) -> BTreeSet<&'static str> {
                 cluster.restart_node(node);
             }
         };
-        join3(merge, join_all(files.chunks(FILE_COUNT / WRITER_COUNT).map(change_modes)), crash_leaders).await;
+        join3(merge, join_all(files.chunks(FILE_COUNT / WRITER_COUNT).map(change_files)), crash_leaders).await;
         set_observer(None);
         merge_sites(&cluster).await;
-        for (_, file, mode) in &files {
+        for (_, file, change_count) in &files {
             for session in [&remote, &local] {
-                let attributes = session.get_attributes(*file).await.unwrap();
-                assert_eq!((attributes.link_count, attributes.mode), (2, mode.get()));
+                let Attributes { link_count, mode, mtime, .. } = session.get_attributes(*file).await.unwrap();
+                assert_eq!((link_count, (mode, mtime)), (2, compute_expected_values(change_count.get())));
             }
         }
         read_common_tree(&cluster).await;

@@ -36,7 +36,8 @@ The first version kept its list of moves borrowed while it yielded. The simulato
 ## Races of files
 
 Each race of a file had the ownerships of all its ancestors locked and read on their shards, in two further steps. Only the races of directories were filtered by the
-cached barriers. Now both are, and the search locks the ancestors of both.
+cached barriers. Now the search also drops a race of a file whose source has no barrier, and locks the ancestors of that. The first version dropped those between equal
+barriers too, which [could expose a write](bugs/merges/chmod-of-target-precedes-commit.md).
 
 ## The first merge after a partition
 

@@ -272,7 +272,7 @@ impl Search {
         for relocation in self.file_relocations.clone() {
             relocation.sources.iter().for_each(|&source| self.lock_ancestors(copy, source));
             // This finds the missing accesses while the job can still lock them.
-            self.is_relocation_exposing(copy, &relocation);
+            self.is_leaving_barrier(copy, &relocation);
         }
         for index in 0..self.changes.len() {
             let key = PathChangeKey::new(&self.changes[index]);
@@ -372,6 +372,11 @@ impl Search {
         relocation.sources.iter().all(|&source| self.tree.can_exclude_more(copy, source, relocation.target))
     }
 
+    /// Whether some target would make `relocation` exposing. The ancestors of its actual target are not locked until step 2.
+    fn is_leaving_barrier(&mut self, copy: &JobTopology, relocation: &Relocation) -> bool {
+        relocation.sources.iter().all(|&source| self.tree.can_exclude_more(copy, source, Inode::ROOT))
+    }
+
     /// Whether the stored departure can have raced a change of the cut.
     fn is_unobserved(&self, key: PathChangeKey) -> bool {
         key.timestamp.time > self.observed.get(key.timestamp.origin)
@@ -467,7 +472,7 @@ impl Search {
         relocations.extend(graph.list_relocations());
         let mut relocations = self.select_exposing(copy, relocations);
         let file_relocations = mem::take(&mut self.file_relocations).into_iter();
-        relocations.extend(file_relocations.filter(|relocation| self.is_relocation_exposing(copy, relocation)));
+        relocations.extend(file_relocations.filter(|relocation| self.is_leaving_barrier(copy, relocation)));
         self.write_changes(copy);
         let missing = self.tree.list_missing_accesses().filter(|directory| self.locked.contains(directory));
         let findings =

@@ -109,15 +109,57 @@ fn moves_in_flight_take_no_content_out_of_a_private_directory() {
 }
 
 #[test]
-fn race_of_a_file_between_equal_barriers_reads_no_ownerships() {
+fn race_of_a_file_below_no_barrier_reads_no_ownerships() {
     Simulation::run(1, async |simulation| {
-        let setup = "create public/f old; mkdir team/a; mkdir team/b; create team/f old";
-        let scripts = ["mv public/f open/f; mv team/f team/a/f", "mv public/f public/g; mv team/f team/b/f"];
-        let cluster = start_race(simulation, setup, &scripts).await;
+        let scripts = ["mv public/f open/f", "mv public/f public/g"];
+        let cluster = start_race(simulation, "create public/f old", &scripts).await;
         let request_count = count_probe("namespace.ownerships_requested");
         merge_sites(&cluster).await;
         set_observer(None);
         assert_eq!(request_count.get(), 0);
+    });
+}
+
+/// Site 0 writes each file in `private`, while site 1 moves it below `target`, which is equally private. At various times before and
+/// during its slow merge of that, site 0 gives `target` mode 755.
+#[test]
+fn chmod_of_the_target_before_the_commit_of_a_merge_exposes_no_write() {
+    Simulation::run(1, async |simulation| {
+        let mut options = NodeOptions::default();
+        options.store.min_offloaded_bytes = 1;
+        let cluster = SimulatedCluster::start(simulation, Layout::create_uniform(&["p", "q"], 3, 2), options).await;
+        let local = Session::open(&cluster, 0);
+        let private = local.make_directory_with_mode(ROOT, "private", 0o700).await.unwrap();
+        let mut inodes = Vec::new();
+        for index in 0..100 {
+            let target = local.make_directory_with_mode(ROOT, &format!("t{index}"), 0o700).await.unwrap();
+            let parent = local.make_directory(target, "parent").await.unwrap();
+            inodes.push((index, [target, parent, local.create_file(private, &index.to_string(), "").await.unwrap()]));
+        }
+        simulation.sleep(Duration::from_secs(1)).await;
+        merge_sites(&cluster).await;
+        simulation.block_requests(SiteId(0), SiteId(1));
+        for &(_, [.., file]) in &inodes {
+            local.write_file(file, "secret").await.unwrap();
+        }
+        let leader = cluster.find_leader(SiteId(0), ShardId::TOPOLOGY).await.unwrap();
+        for node in cluster.list_nodes().into_iter().filter(|&node| node.site == SiteId(0) && node != leader) {
+            cluster.get_process(node).set_blocking_delay(Duration::from_millis(100));
+        }
+        // Returns whether the `chmod` has preceded the merge of the move.
+        let run_calls = async |&(index, [target, parent, _]): &(u32, [Inode; 3])| {
+            let [local, remote] = [0, 1].map(|site_index| Session::open(&cluster, site_index));
+            remote.rename((private, &index.to_string()), (parent, "f")).await.unwrap();
+            simulation.sleep(index * Duration::from_millis(20)).await;
+            local.set_mode(target, 0o755).await.unwrap();
+            local.look_up(parent, "f").await.is_err()
+        };
+        let races = join_all(inodes.iter().map(run_calls)).await;
+        assert!(races.contains(&true) && races.contains(&false), "the calls must span the merge: {races:?}");
+        simulation.sleep(Duration::from_secs(5)).await;
+        for (&(index, [.., file]), _) in inodes.iter().zip(races).filter(|(_, is_race)| *is_race) {
+            assert_eq!(local.get_attributes(file).await.unwrap().mode, 0o600, "file {index}");
+        }
     });
 }
 

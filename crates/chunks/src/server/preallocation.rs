@@ -10,7 +10,7 @@ use pandofs_runtime::disk::SECTOR_BYTES;
 /// For a longer append, writing its range twice would cost more than the metadata.
 const MAX_SHORT_APPEND_BYTES: u64 = 64 << 10;
 const MIN_ZERO_BYTES: u64 = 64 << 10;
-const MAX_ZERO_BYTES: u64 = 1 << 20;
+pub const MAX_ZERO_BYTES: u64 = 1 << 20;
 /// A disk with less space gets no zeros, so they never take the space of a chunk.
 const MIN_AVAILABLE_BYTES: u64 = 256 << 20;
 

@@ -229,6 +229,40 @@ fn a_node_whose_segment_is_missing_or_truncated_is_refilled() {
 }
 
 #[test]
+fn a_node_whose_older_segment_has_zeros_in_place_of_records_is_refilled() {
+    // The second copy of the segment ends within a record.
+    for copied_record_bytes in [0, 4096] {
+        Simulation::run(1, async |simulation| {
+            let (cluster, node) = (Cluster::start(simulation, 1, 3).await, get_home_node(0));
+            let mut files = Vec::new();
+            for _ in 0..100 {
+                files.push(cluster.write_file(8000, ChunkOptions::default()).await);
+            }
+            simulation.sleep(BALANCE_TIME).await;
+            let disk = cluster.get_disk(node);
+            let segment = disk.open_file(&disk.list_files().unwrap()[0]).unwrap();
+            let length = segment.get_length().unwrap();
+            let copy = segment.read_uncached_at(length as usize, 0).unwrap();
+            let zeros_start = copy.iter().rposition(|&byte| byte != 0).unwrap().next_multiple_of(4096);
+            for _ in 0..3 {
+                files.push(cluster.write_file(8000, ChunkOptions::default()).await);
+            }
+            simulation.sleep(BALANCE_TIME).await;
+            cluster.get_process(node).kill();
+            assert_eq!(segment.get_length().unwrap(), length);
+            let offset = zeros_start + copied_record_bytes;
+            segment.write_at(&copy[offset..], offset as u64).unwrap();
+            cluster.start_node(node).await.unwrap();
+            simulation.sleep(BALANCE_TIME).await;
+            (1..3).for_each(|index| cluster.get_process(get_home_node(index)).kill());
+            for (manifest, content) in files {
+                cluster.assert_content(HOME, &manifest, &content).await;
+            }
+        });
+    }
+}
+
+#[test]
 fn recovery_finds_the_records_after_a_corrupt_header() {
     Simulation::run(1, async |simulation| {
         let (cluster, node) = (Cluster::start(simulation, 1, 3).await, get_home_node(0));

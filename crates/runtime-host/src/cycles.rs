@@ -5,11 +5,11 @@
 //! loop has to spare. No sender has to wake a loop that sleeps on a timer. See `journal/event-loop-cycles.md`.
 
 use std::cell::RefCell;
-use std::rc::Rc;
 use std::task::{Context, Poll, Waker};
 use std::time::{Duration, Instant};
 
 use pandofs_runtime::count;
+use pandofs_runtime::pending_calls::get_unblocked_call_count;
 
 use crate::idle_cores::has_idle_cores;
 use crate::load;
@@ -22,19 +22,13 @@ const INTERVAL_PER_CALL: Duration = Duration::from_micros(25);
 /// The same while most cores are busy, when processor time is worth more than latency.
 const LONG_INTERVAL_PER_CALL: Duration = Duration::from_micros(60);
 const MAX_INTERVAL: Duration = Duration::from_millis(3);
-/// The pending calls of a less busy loop wait for something else, such as one lock, which cycles would pass on more slowly.
+/// The pending calls of a less busy loop wait for something else, such as a slow disk, and it has no need to save processor time.
 const MIN_UTILIZATION: f32 = 0.35;
 /// The kernel extends each sleep by about this much.
 const TIMER_SLACK: Duration = Duration::from_micros(50);
 
 thread_local! {
     static CYCLES: RefCell<Cycles> = RefCell::new(Cycles::new(Instant::now()));
-    /// Each pending call holds a clone.
-    static CALL_TOKEN: Rc<()> = Rc::default();
-}
-
-pub(crate) fn register_call() -> Rc<()> {
-    CALL_TOKEN.with(Rc::clone)
 }
 
 /// Zero means that the loop does not work in cycles.
@@ -47,7 +41,7 @@ fn compute_interval(call_count: usize, utilization: f32, has_idle_cores: impl Fn
 }
 
 fn get_interval() -> Duration {
-    compute_interval(CALL_TOKEN.with(Rc::strong_count) - 1, load::get_recorded_utilization(), has_idle_cores)
+    compute_interval(get_unblocked_call_count(), load::get_recorded_utilization(), has_idle_cores)
 }
 
 struct Cycles {
@@ -133,7 +127,9 @@ impl OutputGate {
 
 #[cfg(test)]
 mod tests {
-    use std::future::poll_fn;
+    use std::future::{pending, poll_fn};
+
+    use pandofs_runtime::pending_calls::track_call;
 
     use super::*;
     use crate::run_on_runtime;
@@ -171,7 +167,7 @@ mod tests {
     #[test]
     fn held_output_is_flushed_without_a_further_event() {
         run_on_runtime(async |runtime| {
-            let _calls = Vec::from_iter((0..1000).map(|_| runtime.register_call()));
+            let _calls = Vec::from_iter((0..1000).map(|_| track_call(pending::<()>())));
             for _ in 0..10 {
                 while runtime.get_utilization() < MIN_UTILIZATION {}
                 let (mut gate, mut poll_count) = (OutputGate::default(), 0);

@@ -99,10 +99,6 @@ impl Runtime for HostRuntime {
         load::get_utilization()
     }
 
-    fn register_call(&self) -> Option<Rc<()>> {
-        Some(cycles::register_call())
-    }
-
     fn get_busy_time(&self) -> Duration {
         load::get_busy_time()
     }

@@ -9,6 +9,7 @@ pub mod codec;
 pub mod counters;
 pub mod disk;
 pub mod hash;
+pub mod pending_calls;
 pub mod probe;
 
 use std::future::Future;
@@ -38,11 +39,6 @@ pub trait Runtime {
     /// proportion to it.
     fn get_utilization(&self) -> f32 {
         0.0
-    }
-
-    /// Counts a call as pending on this thread until the result is dropped. With many, the thread batches its input and output.
-    fn register_call(&self) -> Option<Rc<()>> {
-        None
     }
 
     /// The total time in which this thread was not waiting for events.

@@ -9,6 +9,7 @@ use std::time::Duration;
 use futures_util::FutureExt;
 use futures_util::future::{Either, select};
 use pandofs_runtime::codec::{decode_shared, encode};
+use pandofs_runtime::pending_calls::track_call;
 use pandofs_runtime::{HashMap, HybridClock, SharedRuntime};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -312,11 +313,10 @@ pub fn register_shard_service_with_polls<Q, R, F>(
         let is_poll = is_poll(&body);
         let limit = if is_poll { &poll_limit } else { &call_limit };
         let is_call = !is_poll && matches!(service, Service::Namespace | Service::Transaction);
-        let registration = is_call.then(|| router.runtime.register_call());
         let (permit, clock) = (limit.try_admit_request(caller.role, payload.len()), router.clock.clone());
         let is_admitted = permit.is_some();
         let send_reply = move |body: Result<R, RouteError>| {
-            drop((permit, registration));
+            drop(permit);
             responder(Ok(encode(&Envelope::new(shard, clock.get_highest_timestamp(), body))));
         };
         let is_unconfirmed = matches!(caller.role, Role::Client { .. }) && router.exceeds_client_lead(timestamp);
@@ -343,7 +343,7 @@ pub fn register_shard_service_with_polls<Q, R, F>(
         let mut task = Box::pin(handle(request).map(send_reply));
         // Most requests of a transaction complete at once, and a task would cost as much as they do.
         if service != Service::Transaction || task.as_mut().now_or_never().is_none() {
-            router.runtime.spawn_boxed(task);
+            router.runtime.spawn_boxed(if is_call { Box::pin(track_call(task)) } else { task });
         }
     };
     router.register_forwardable_handler(service, Rc::new(handler));

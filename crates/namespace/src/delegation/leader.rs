@@ -2,11 +2,13 @@
 
 use std::cell::{Cell, Ref, RefCell};
 use std::collections::BTreeMap;
+use std::pin::pin;
 use std::rc::{Rc, Weak};
 use std::time::Duration;
 
 use pandofs_protocol::timing::LeaderTimeouts;
 use pandofs_protocol::{HolderId, Inode, LockHolder, Sequence};
+use pandofs_runtime::pending_calls::mark_blocked;
 use pandofs_runtime::{LocalBoxFuture, SharedRuntime};
 use pandofs_storage::{KeyRange, ScanLimit};
 use pandofs_store::{PendingChange, StoreError, WriteBatch};
@@ -96,7 +98,7 @@ impl FileLeader {
         let notify = self.signals.borrow().get(&wait.signal).and_then(Weak::upgrade).unwrap_or_default();
         self.signals.borrow_mut().insert(wait.signal, Rc::downgrade(&notify));
         let timeout = wait.deadline.min(call_deadline).saturating_sub(self.get_time());
-        let _ = self.runtime.run_with_timeout(timeout, notify.notified()).await;
+        let _ = self.runtime.run_with_timeout(timeout, mark_blocked(pin!(notify.notified()))).await;
         self.check_active()
     }
 

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use futures_util::future::{join, join_all};
 use pandofs_protocol::{Inode, ShardMap};
+use pandofs_runtime::pending_calls::get_unblocked_call_count;
 use pandofs_runtime_sim::Simulation;
 use pandofs_server::{NodeOptions, SimulatedCluster};
 use pandofs_transport::{Layout, NodeId, ShardId, SiteId};
@@ -115,5 +116,29 @@ fn listing_waits_for_a_prepared_merge_that_unites_its_directory() {
             assert_eq!(Vec::from_iter(entries.into_iter().map(|entry| entry.name)), ["file"], "listing {index}");
         };
         join(join_all((0..60).map(check_listing)), heal_network).await;
+    });
+}
+
+#[test]
+fn calls_that_queue_for_one_lock_do_not_count_for_batching() {
+    Simulation::run(1, async |simulation| {
+        let cluster = start_cluster(simulation, 1, 1000).await;
+        let (session, mut files) = (Session::open(&cluster, 0), Vec::new());
+        for index in 0..20 {
+            files.push(session.create_file(ROOT, &index.to_string(), "").await.unwrap());
+        }
+        for node in cluster.list_nodes() {
+            cluster.get_process(node).set_blocking_delay(Duration::from_millis(20));
+        }
+        for (inodes, expected_count) in [(files.clone(), 20), (vec![files[0]; 20], 1)] {
+            // The locks of the previous calls are released meanwhile.
+            simulation.sleep(Duration::from_secs(1)).await;
+            let change_mode = async |(mode, inode)| Session::open(&cluster, 0).set_mode(inode, mode).await.unwrap();
+            let count_calls = async {
+                simulation.sleep(Duration::from_millis(8)).await;
+                get_unblocked_call_count()
+            };
+            assert_eq!(join(join_all((0o700..).zip(inodes).map(change_mode)), count_calls).await.1, expected_count);
+        }
     });
 }

@@ -3,9 +3,10 @@
 use std::cell::Cell;
 use std::time::Duration;
 
-use futures_util::future::join;
+use futures_util::future::{join, join_all};
 use pandofs_protocol::timing::WRITE_LEASE;
 use pandofs_protocol::*;
+use pandofs_runtime::pending_calls::get_unblocked_call_count;
 use pandofs_runtime_sim::Simulation;
 use pandofs_server::SimulatedCluster;
 
@@ -346,5 +347,21 @@ fn a_lock_call_recalls_the_locks_that_a_holder_has_granted_itself() {
         assert!(!is_granted);
         assert!(!third.try_acquire(AccessLevel::Map).await.unwrap().delegation.unwrap().may_grant_locks);
         assert!(first.set_locks(&[]).await && second.set_locks(&[LOCK]).await);
+    });
+}
+
+#[test]
+fn calls_that_wait_for_a_delegation_do_not_count_for_batching() {
+    run_test(1, async |cluster, session, inode, [holder, ..]| {
+        holder.try_acquire(AccessLevel::Write).await.unwrap();
+        let waiters = Vec::from_iter((10..30).map(|holder| Buffer::new(cluster, holder, inode)));
+        let acquisitions = join_all(waiters.iter().map(|waiter| waiter.try_acquire(AccessLevel::Write)));
+        let count_calls = async {
+            holder.receive_recall(RecallKind::Return(holder.epoch.get())).await;
+            // The other requests arrive meanwhile.
+            session.make_directory(Inode::ROOT, "d").await.unwrap();
+            get_unblocked_call_count()
+        };
+        assert_eq!(join(acquisitions, count_calls).await.1, 0);
     });
 }

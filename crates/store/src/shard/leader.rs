@@ -16,6 +16,7 @@ use futures_util::FutureExt;
 use futures_util::future::{AbortHandle, abortable};
 use pandofs_consensus::{Consensus, MAX_COMMAND_BYTES};
 use pandofs_runtime::codec::encode;
+use pandofs_runtime::pending_calls::mark_blocked;
 use pandofs_runtime::{HybridClock, SharedRuntime, probe};
 use pandofs_storage::{KeyRange, Table};
 use pandofs_transport::ShardId;
@@ -357,7 +358,7 @@ impl Leader {
         if self.try_lock(id, lock, mode)? {
             return Ok(());
         }
-        self.enqueue_for_lock(id, lock, mode).await.map_err(|_| StoreError::Aborted)?;
+        mark_blocked(self.enqueue_for_lock(id, lock, mode)).await.map_err(|_| StoreError::Aborted)?;
         self.touch(id)
     }
 

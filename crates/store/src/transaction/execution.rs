@@ -8,12 +8,14 @@
 //! It also queues without locks while too many others are joining a remote shard. The queue would otherwise form at that
 //! shard, where locks expire and commits are recovered after fixed times, and an overload would end all progress.
 
+use std::pin::pin;
 use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
 
 use futures_util::future::join_all;
 use pandofs_runtime::codec::{decode, encode};
+use pandofs_runtime::pending_calls::mark_blocked;
 use pandofs_runtime::{count, probe};
 use pandofs_transport::ShardId;
 use serde::Serialize;
@@ -226,7 +228,8 @@ impl Transaction<'_> {
         match contention {
             Contention::Lock(shard, access, _) => {
                 self.get_branch(shard).missing.push(Access { query: Query::Lock, ..access });
-                self.fetch_missing(QUEUED_WAIT).await
+                // The queue can be on another node.
+                mark_blocked(pin!(self.fetch_missing(QUEUED_WAIT))).await
             }
             Contention::JoinWindow(shard) => {
                 let Leader { runtime, join_windows, .. } = self.coordinator;

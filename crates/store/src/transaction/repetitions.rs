@@ -7,6 +7,7 @@ use std::cell::RefCell;
 use std::collections::hash_map::Entry;
 use std::time::Duration;
 
+use pandofs_runtime::pending_calls::mark_blocked;
 use pandofs_runtime::{HashMap, count, probe};
 use pandofs_transport::ShardId;
 use tokio::sync::oneshot;
@@ -61,7 +62,7 @@ impl RunningRequests {
                     (receiver, (arrival + timeout).saturating_sub(now))
                 }
             };
-            let _ = leader.runtime.run_with_timeout(remaining_time, receiver).await.ok()?;
+            let _ = leader.runtime.run_with_timeout(remaining_time, mark_blocked(receiver)).await.ok()?;
         }
     }
 }

@@ -85,8 +85,7 @@ The same kind of machine ran 273e06c7 and commit 398be95e with those four change
 | Shared log, 4 mounts, appends/s | 361 (332 to 393) | 666 (610 to 711) | 1.84 |
 | `dd` of 512 MiB with `fsync`, MB/s | 785 (756 to 830) | 793 (737 to 795) | 1.01 |
 
-**The log of 64 mounts is a new regression, and its cause is not confirmed.** The suspect is the [cycles of an event loop](event-loop-cycles.md), which count the calls that
-only wait for the delegation as pending. Polling was not on the list of suspects, because each of those mounts pauses for far longer than 10 ms.
+The log of 64 mounts had regressed because of the cycles of an event loop. [That is fixed](bugs/locks/cycles-delay-queued-calls.md), and was measured again only on a busy machine.
 
 [The tools](../docs/mount-performance.md#tools) have overlapping ranges in both versions, except for SQLite in WAL mode, `find` (0.15 s against 0.13 s) and serial `gcc` (1.80 s against 1.62 s).
 Their requests and calls for each file are those of 0.4.0, apart from one `getsid` for each open.

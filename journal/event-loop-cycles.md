@@ -29,12 +29,12 @@ then batch by themselves, because packets arrive once in a cycle.
 | The rate of calls | Not built. Sixteen waiting callers have about the rate of the main load |
 | **The pending calls** (chosen) | A call lasts about four cycles. With 25 µs for each pending call, a cycle is as long as the work of its calls, so waiting callers should lose nothing |
 
-Long polls do not count, and a loop that is under 35% busy has no cycles: its calls wait for something else. While most cores of the machine are busy, each call adds 60 µs.
+Long polls and [calls that queue for a lock or delegation](bugs/locks/cycles-delay-queued-calls.md) do not count, and a loop that is under 35% busy has no cycles: its calls wait for something else. While most cores of the machine are busy, each call adds 60 µs.
 
 ## Measurements
 
 An idle 32-core machine ran one build with the three settings in turn, three times, with five sites of three nodes on tmpfs. The two factors were fixed in those runs; the
-product chooses between them.
+product chooses between them. Calls that queue for a lock still counted then.
 
     pandofs bench metadata --rate 13000 --duration 11 --directories 10000 --shared-entries 10000
 

@@ -9,6 +9,6 @@ healthy, and reads gave `EIO`.
 
 **Fix.** At its start a node drops the records of missing and truncated segments. Its peers then send them.
 
-**Cost.** The start reads the length of each segment.
+**Cost.** The start reads the length of each segment, and [one byte of it](zeros-hide-lost-records.md).
 
 **Tests.** `a_node_whose_segment_is_missing_or_truncated_is_refilled`; the case `lost_segments_are_not_refilled`.

@@ -240,8 +240,9 @@ impl Buffer {
         last_number: u64,
     ) -> Result<(), Error> {
         let lock_number = self.get_locks().exclusive_lock_number.get();
+        // This includes edits whose failure has been reported: they are retried for as long as their handle is open.
         let is_guarded = |buffer: &Rc<Self>| {
-            !buffer.list_uninformed_jobs().is_disjoint(jobs)
+            buffer.lock_state().iter_batches().any(|batch| !batch.jobs.is_disjoint(jobs))
                 && buffer.lock_state().iter_batches().any(|batch| batch.first_number <= last_number)
                 && buffer.lock_state().iter_batches().any(|batch| batch.last_number > lock_number)
         };

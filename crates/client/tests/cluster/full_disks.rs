@@ -73,6 +73,26 @@ fn edits_under_a_lock_are_not_committed_under_the_next_one() {
 }
 
 #[test]
+fn edits_under_a_lock_are_not_committed_after_a_failed_sync_and_the_release() {
+    run_test(5, async |fixture| {
+        let [job, _] = start_jobs(&fixture, ["lock", "ledger"]).await;
+        let lock = take_lock(&job).await;
+        let ledger = open_path(&job, "ledger", OpenOptions::WRITE).await;
+        ledger.append(&generate_content(100_000)).await.unwrap();
+        assert_eq!(ledger.sync().await, Err(ChunkError::NoSpace.into()));
+        let release_result = lock.close().await;
+
+        let successor = fixture.create_client(AUSTIN);
+        let _lock = take_lock(&successor).await;
+        set_chunk_capacity(&fixture, LARGE_CAPACITY_BYTES);
+        fixture.sleep(RETRY_TIME).await;
+        assert!(read_files(&fixture, "ledger").await[0] == b"old", "`ledger` has changed under the next lock");
+        assert_eq!(release_result, Err(ChunkError::NoSpace.into()));
+        assert_eq!(ledger.sync().await, Err(Error::Fenced));
+    });
+}
+
+#[test]
 fn edits_from_before_a_lock_are_kept_after_its_release() {
     run_test(2, async |fixture| {
         let ([job, _], record) = (start_jobs(&fixture, ["lock", "output"]).await, generate_content(100_000));

@@ -14,6 +14,7 @@ use crate::errno::Failure;
 use crate::reply::Registration;
 use crate::self_calls::ReadReply;
 use crate::system_call::SystemCall;
+use crate::threads::is_own_thread;
 
 /// A `WRITE` request.
 pub(crate) struct Write {
@@ -42,6 +43,12 @@ impl Context {
             handle.get_file().set_thread(ThreadId(self.thread_id));
         }
         HandleId(id)
+    }
+
+    /// Like [`Self::use_handle`]. A write-back can name the thread of this mount that has started it, whose job has made no store.
+    pub fn use_written_handle(&self, handle: FileHandle, write_flags: WriteFlags) -> HandleId {
+        let is_own_write_back = write_flags.contains(WriteFlags::FUSE_WRITE_CACHE) && is_own_thread(self.thread_id);
+        if is_own_write_back { HandleId(handle.0) } else { self.use_handle(handle) }
     }
 
     pub async fn run_edit<T>(

@@ -1,5 +1,6 @@
 //! What the kernel tells about the threads that call the mount.
 
+use std::path::Path;
 use std::time::Duration;
 
 use nix::unistd::{Pid, getsid};
@@ -32,6 +33,10 @@ pub(crate) fn read_thread_state(thread_id: u32) -> ThreadState {
 /// `None` if the thread has exited, or is in another PID namespace.
 pub(crate) fn read_process_id(thread_id: u32) -> Option<u32> {
     list_fields(&read_process_file(&thread_id.to_string(), "status"), "Tgid:").next()?.parse().ok()
+}
+
+pub(crate) fn is_own_thread(thread_id: u32) -> bool {
+    Path::new(&format!("/proc/self/task/{thread_id}")).exists()
 }
 
 /// `None` if the thread has exited, or if it or the leader of its session is in another PID namespace.

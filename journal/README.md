@@ -141,6 +141,7 @@ describe the code as it was when they were written. [The manual](../README.md#do
 - [Deterministic simulation](simulation.md)
 - [Checking answers and trees](checking.md)
 - [Checking the promises on real processes](promise-check.md)
+- [The promises after the speed work of 0.5.0](promise-check-after-speed-work.md)
 - [The promises of 0.4.0 under races between sites](promise-check-of-0.4.0-races.md)
 - [Faults of other file systems](field-cases.md)
 - [Closing the known defects](known-defects.md)

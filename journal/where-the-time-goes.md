@@ -125,16 +125,70 @@ The step of 15 s was too kind. Two further runs offered 30,000 calls a second fo
 The latencies include the time that calls queue at the clients. In the first run, some site completed almost nothing in seconds 2, 3 and 7. In the second, the rate had fallen before the
 first kill, so it does not show the cost of a failover. Neither run's counters were kept, and the causes are not known.
 
+## The full size with 0.5.0
+
+**Question.** Do five sites of 40 machines hold 30,000 calls a second each for 300 s, with a visibility p99 of 1 s, and merge a backlog of 30 million in 30 s?
+**They hold the rate, and miss both other targets.**
+
+The test bed is that of the first run, with 37 data shards and twelve client machines. *Before* is `5ddbb165`, which has the bug fixes of 0.5.0 and none of its speed work.
+*After* is `23cd0842`. Each figure is from one run, **and the two builds ran on different machines**: the hypervisor withheld 10% and 13% of the median data node before, and 5% and 4%
+after. So only large differences count, and 0.4.0 was not run at this size.
+
+    pandofs bench metadata --rate 30000 --duration 300 --max-in-flight 6000 --clients 24 --threads 12 --machines 12
+    pandofs bench catch-up --backlog 30000000 --max-in-flight 12000 --clients 24 --threads 12 --machines 12
+
+| | Load before, 90 s | Load after, 300 s | Backlog before | Backlog after |
+|---|---|---|---|---|
+| **Result** | 24,670 a second, verified | 29,970 a second, verified | About 95 s by the counters, not verified | 66.4 s, verified; the heal took 3 s of that |
+| **Limit** | | About 47,000 with today's cost of a call | | About 4 s; 20 s with today's cost of an operation |
+| Local call, typical / slowest 1% | 188 ms / 21 s | 47 ms / 13 s | | 11 / 230 ms |
+| Visibility, slowest 1% | 85 s | 21 s | | |
+| Calls that timed out | 1,240 of 13 million | 1,602 of 45 million | | None |
+| **Phases: half / 90% / last of the nodes** | | | | At the site that was cut off |
+| Receiving the backlog | | | | 11 / 13 / 18 s |
+| Merging the backlog | | | | 59 / 60 / 61 s |
+| Steps of one merge, on the data shards | 163 / 329 / 724 ms | 127 / 217 / 325 ms | 180 / 320 / 584 ms | 287 / 460 / 964 ms |
+| Steps of one merge, on the topology shard | 553 ms, of which 371 wait for locks | 203 ms, of which 78 wait for locks | 334 ms, of which 97 wait for locks | 616 ms, of which 66 wait for locks |
+| Commit of one merge | 167 ms | 107 ms | 68 ms | 212 ms |
+| One whole merge | 1,053 ms, for 86,000 operations | 496 ms for 70,000 | 689 ms for 219,000 | 1,388 ms for 745,000 |
+| **The median data node's two cores** | | | Over all sites | At the site that was cut off |
+| Computing in the node process | 24% | 26% | 16% | 24% |
+| Sending: the kernel and the tunnel | 35% | 37% | 23% | 29% |
+| Withheld by the hypervisor (worst node) | 10% (59%) | 5% (55%) | 13% (64%) | 4% (54%) |
+| Idle, waiting for the other shards | 29% | 31% | 47% | 42% |
+| Its disk is busy | 11% | 8% | 13% | 11% |
+| **The topology leader's eight cores**: computing / idle | 11% / 47% | 14% / 67% | 15% / 50% | 22% / 65% |
+| **The slowest data node against the median**: step time; operations | 1.7 to 5.0; 0.9 to 1.9 | 1.4 to 2.7; 1.2 to 1.7 | 2.7; 1.9 | 3.6; 1.0 |
+
+Under the load, rows about merges give the median of the five sites. The median data node spends 63% of its cores at 30,000 calls a second, so it would be full near 47,000. For the backlog,
+the data nodes computed for 1,090 core-seconds, which is 15 s on their 74 cores, and the topology shard worked for 20 s in series.
+
+### What the first of these runs found
+
+**One saturated node stopped all merges of its site for 50 s,** at two of the five sites. It had 2.4 times the median's calls on a machine of which half was withheld. The poll of all shards
+queued behind those calls, and missed its 700 ms each time. No run on one machine had shown that, because there all nodes slow down together. The [fix](overlapping-merges.md) lets a slow shard delay a merge.
+Clients also sent 40,000 further requests a second to a site, which were probably probes of overdue calls: since they ask the leader first, about 5,000 remain.
+
+A run in between, of a build with most of the changes, held 30,000 calls a second for 90 s without a stop. It was ended before its verification.
+
+### Leaders killed at the peak
+
+A third cluster was offered 30,000 calls a second for 80 s. A topology leader was killed at 35 s, and another site's data leader at 60 s, each for 8 s. The run was verified. **It misses the target that no call fails or
+takes over 2 s:** 8 of 11.7 million calls timed out, all after second 76, and the slowest site completed 26,600 a second. That site was already falling behind before the first kill, with a p99 of 3.5 s, so the run
+does not show the cost of a failover by itself. The lowest rate of any site was 17,000 a second after the first kill, and 11,000 after the second. The counters of this run were not kept.
+
 ## What stands in the way
 
-The highest rate is within twice its limit, but 30,000 calls a second overload the sites. The catch-up takes over ten times its limit.
+The rate is within twice its limit. The catch-up takes over fifteen times its limit, and is no faster than the 52 s of the third run, whose 30 machines for each site were different ones.
 
-1. **A merge waits for its slowest shard, and a site runs one merge at a time.** The last shard answers after three to four times the median's time, so the median node works on steps for a fifth of
-   the catch-up. The slowest node of the site that was cut off had the median's work, on a machine of which 22% was withheld. The next ones had 1.5 times the operations. At three other sites, the slowest had twice the
-   operations, which suggests that a leadership had moved. Several merges in flight would hide all of that, and are not built.
-2. **The topology shard is next.** It needs 5.5 µs for each directory operation, half of what it did, which is 19 s for this backlog. The search for moves out of private directories is the largest of its
-   phases, with 140 of 360 ms in each second. That figure includes waits for locks.
-3. **Visibility at the peak is several merges long**, and the topology shard spends 31% of a merge waiting for the locks of local moves. Late locking is not built.
-4. **Sending costs more than computing** on these machines, at four socket writes for each call. Part of that is the test bed's tunnel, which was not measured apart.
+1. **One slow machine delays its whole site.** In the run of 300 s, one node could not serve its shard for about 40 s. Its queue of new calls grew, clients repeated 2,000 calls a second, and 1,602 calls timed
+   out in that period. The site completed 19,000 calls a second, and its clients needed 90 s more to work off their queues. That period gives the slowest 1%. Outside it, the worst site's p99 in the median second was 0.5 to 2.9 s.
+   At another site, a node of which 62% was withheld still stopped the merges for 15 s. The balancer recognized both nodes, but with 38 leaders on 40 nodes, a move only gives some follower two shards.
+2. **Merges are busy for 90% of the time at 30,000 calls a second.** A merge takes 7 µs for each operation in it, and a site must merge 134,000 a second. So any delay makes the next cut larger, and a merge lasts 0.3 to 1.2 s.
+   A visibility of 1 s needs about half of that time for each operation.
+3. **A merge still waits for its slowest shard,** and only one merge holds locks at a time. In the catch-up, the last shard needed 3.4 times the median's time. It had the median's work, on a machine of which
+   54% was withheld. Drafts take only the file records of the next cut out of that wait. Followers could do a slow leader's steps, or the leadership could move for the length of a catch-up; neither is built.
+4. **The topology shard is next.** It needs 5.6 µs for each directory operation, as in 0.4.0, or 20 s for this backlog.
+5. **Sending costs more than computing** on these machines, at about four socket writes for each call. Part of that is the test bed's tunnel, which was not measured apart.
 
-Not run at this size: `--shared-paths`, failovers below the highest rate, mounts, file data, and loads longer than the three minutes that queue the backlog.
+Not run at this size: `--shared-paths`, mounts and file data.

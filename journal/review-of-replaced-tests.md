@@ -283,3 +283,8 @@ A model that had written none of this code read the tests that were changed from
 | The planted bugs `chunk_acknowledged_before_fsync` and `open_file_evicted_edits_rebased` | Yes. Each returns at the same point of its function. | The code around them has moved. |
 | The simulator's probes and request delay; the fixtures of the chunk, client, ledger and storage tests | Yes. They are additions that are off by default, or changes of signatures. No threshold or seed has changed. | - |
 | `expected-failures.txt` | Stricter: five names are removed, and none is added. | - |
+
+## The test of a filter that exposed a write
+
+`race_of_a_file_between_equal_barriers_reads_no_ownerships` was written with a filter of file races, and required that filter. The filter let a `chmod` before the merge's commit expose a write, and was removed. The
+test now covers only open directories. A model that wrote neither change read both. The test bounds a cost, so no check of a result was lost, and the same commit adds one for the exposure.

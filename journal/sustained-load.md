@@ -1,6 +1,6 @@
 # The decay under sustained load
 
-**The decay is smaller, and has not ended.** The changes below save 4% of the CPU, and store 32% more. [Later changes](history-expiry.md) have replaced a part of this policy.
+**The decay is smaller, and has not ended.** The first changes below saved 4% of the CPU, and stored 32% more. [All of 0.5.0](#the-result-of-050) saves 20%. [Later changes](history-expiry.md) have replaced a part of this policy.
 
 ## Problem
 
@@ -70,3 +70,40 @@ converged in 4.2 to 5.3 s, against 4.9 s, with a local p99 of 104 to 136 ms, aga
 ## Wrong guess
 
 I expected a third less work in the engine, and no installed runs, to end the decay. Compaction was only about a sixth of the nodes' CPU.
+
+## The result of 0.5.0
+
+Release 0.4.0 (`273e06c7`) and commit `73a8b17e` ran alternately on an idle 32-core machine, with a new cluster on tmpfs for each command. That commit has [the expiry of history](history-expiry.md),
+[event loop cycles](event-loop-cycles.md) and [overlapping merges](overlapping-merges.md), but not [the later fix of the cycles](bugs/locks/cycles-delay-queued-calls.md).
+The processors waited for the host for at most 1.2% of a round's CPU time. All six runs were verified, and no call was refused.
+
+    pandofs bench metadata --rate 15000 --duration 100 --directories 20000 --shared-entries 30000
+
+| | 0.4.0 | `73a8b17e` |
+|---|---|---|
+| Completed per second | 12,702; 13,317; 12,317 | 13,097; 14,269; 13,543 |
+| Local p50, s | 4.3; 2.4; 4.1 | 1.7; 0.78; 1.9 |
+| Local p99, s | 14.7; 10.3; 16.9 | 11.7; 4.4; 9.1 |
+| p99 of the median second in the first 30 s, s | 0.75; 0.54; 0.83 | 0.32; 0.29; 0.40 |
+| The same in the last 30 s | 12.3; 9.4; 14.9 | 10.2; 4.3; 7.6 |
+| Visibility p99, s | 6.2; 6.0; 6.4 | 2.8; 3.9; 3.1 |
+| CPU, µs | 443; 419; 447 | 356; 336; 355 |
+| Calls without an outcome | 7; 19; 0 | 0; 0; 0 |
+| Stored afterwards, GiB | 8.3; 8.7; 10.2 | 12.6; 8.3; 13.3 |
+| The whole command, s | 131; 129; 129 | 111; 126; 111 |
+
+CPU, visibility, the p50 and the early p99 were better in every run. The ranges of the rate and of the whole p99 overlap. The size was read when the command ended, so the
+shorter commands left less time for history to expire. Both builds were slower than in earlier series on other hosts, where 0.4.0 needed 388 to 421 µs, and
+a build with only the changes of the storage engine 298 to 322 µs over 65 s. Whether the later changes cost throughput here was not measured.
+
+    pandofs bench catch-up --backlog 10000000 --shared-entries 100000
+
+| | Convergence, s | Local p50, ms | Local p99, ms | CPU, µs | Stored afterwards, GiB | The whole command, s |
+|---|---|---|---|---|---|---|
+| 0.4.0, verified | 48.7 | 30 | 394 | 131 | 13.1 | 335 |
+| `73a8b17e`, first run | No result | | | | 15.3 | Stopped after about 340 |
+| Second run, verified | 34.3 | 55 | 440 | 93 | 15.2 | 340 |
+| Third run | No result | | | | 15.0 | Stopped after about 330 |
+
+Three earlier runs of 0.4.0 converged in 51 to 63 s. I expected the command to take 270 s, and set its timeout too short. The phase of the stopped runs is unknown, so a slower
+convergence in them is not excluded. A load of 300 s, and `--shared-paths`, were not run.

@@ -41,6 +41,8 @@ from that rule would have kept the loss. So an accepted edit is now always saved
 it repeats the commit with `may_exceed_quota`. To keep the excess small, a file uses an eighth of the room on one answer, and a mount saves its other growing
 files before it uses room that they may need. The same four `dd` then stored 10.00 MiB.
 
+Those allowances did not expire, and added up over the files of a mount: see [the bug](bugs/commands/quota-is-exceeded-many-times.md).
+
 ## Policies
 
 Hidden extended attributes of the top directory would have replicated for free, but only one shard would know them, and 4,000 user quotas would

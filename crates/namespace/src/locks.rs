@@ -13,6 +13,7 @@
 //! | barrier change | nothing: no move passes its holder below the directory | a merge that can change who reaches the directory | |
 //! | departure | which directories have left which parent | a local move to another parent | a merge that checks all departures |
 //! | policy | the `Policy` rows of a fileset on one shard | a call in the fileset, on its coordinator | every change |
+//! | usage | nothing: its holders read the `Usage` rows of a fileset one after another | | a call that takes much of the room of a quota, on all data shards |
 //! | move log | the `LoggedMove` and `LoggedMoveCount` rows | | merges that log a move, and commits of a conflict copy |
 //!
 //! Clients cache rows under leases on the file, group and header locks, so no change of those rows may skip its lock.
@@ -53,6 +54,10 @@ pub(crate) fn get_barrier_change_lock(inode: Inode) -> LockId {
 
 pub(crate) fn get_policy_lock(fileset: pandofs_crdt::FilesetId) -> LockId {
     compose_lock(51, fileset.0, 0)
+}
+
+pub(crate) fn get_usage_lock(fileset: pandofs_crdt::FilesetId) -> LockId {
+    compose_lock(51, fileset.0, 1)
 }
 
 pub(crate) fn get_token_lock(inode: Inode) -> LockId {

@@ -57,6 +57,9 @@ pub struct ReplaceEntry {
     /// The call fails with [`Error::StaleInode`](crate::Error::StaleInode) unless `name` has this inode.
     pub expected: Inode,
     pub entry: NewEntry,
+    /// Set if the caller replaces all other links of `expected` next. A quota then counts that file as removed, and so is
+    /// exceeded by at most its size meanwhile.
+    pub replaces_all_links: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -153,8 +153,7 @@ fn a_restoration_loses_and_exposes_nothing_at_any_step() {
         let report = scenario.run_in_steps(restore(), usize::MAX, top, check_paths).await.unwrap();
         let after = read_nodes(generator.root).await;
         assert_eq!(before.keys().filter(|path| !after.contains_key(*path)).count() as u64, report.deleted_count);
-        // Simultaneous calls can each use the last room, so the bound is exact only without any.
-        assert!(quota > 1 || count_bytes(&after) <= quota.max(count_bytes(&before)));
+        assert!(count_bytes(&after) <= quota.saturating_add(quota / 8).max(count_bytes(&before)));
         if caller.get_credentials().is_root() && is_deleting && (quota == u64::MAX || report.failures.is_empty()) {
             assert_eq!(report.failures, []);
             scenario.check_copy(top, old, &report).await;
@@ -171,7 +170,8 @@ fn a_clone_exposes_nothing_at_any_step() {
         let quota = scenario.generator.choose_item(&[u64::MAX, u64::MAX, count_bytes(&scenario.new) + 200]);
         scenario.set_quota(quota).await;
         let clone = scenario.caller.clone_tree(Inode::ROOT, &source, &target);
-        let result = scenario.run_in_steps(clone, usize::MAX, &target, |_| {}).await.unwrap();
+        let check_usage = |tree: &Tree| assert!(count_bytes(tree) <= quota.saturating_add(200 / 8));
+        let result = scenario.run_in_steps(clone, usize::MAX, &target, check_usage).await.unwrap();
         if scenario.caller.get_credentials().is_root() && quota == u64::MAX {
             let expected = select_subtree(if is_live { &scenario.new } else { &scenario.old }, &scenario.top);
             scenario.check_copy(&target, expected, &result.unwrap()).await;

@@ -35,6 +35,27 @@ fn a_quota_counts_only_the_growth_of_a_restoration() {
 }
 
 #[test]
+fn a_file_with_several_links_needs_no_room_for_both_versions() {
+    run_test(1, async |fixture| {
+        let client = AdminClient::new(&fixture.create_client(AUSTIN));
+        let fileset = FilesetId(client.create_fileset(Inode::ROOT, b"p", 0o755).await.unwrap().inode);
+        client.write_file(b"p/f", &[1; 100]).await.unwrap();
+        run_script(&fixture, &client, "p", "mkdir a; ln f a/g").await;
+        let (snapshot, expected) =
+            (client.create_snapshot("first", None).await.unwrap(), describe_tree(&client, "p").await);
+        client.write_file(b"p/f", &[2; 90]).await.unwrap();
+        run_script(&fixture, &client, "p", "ln f other").await;
+        let settings =
+            vec![PolicySetting::ByteQuota { uid: None, limit: 100 }, PolicySetting::FileQuota { uid: None, limit: 1 }];
+        client.set_policy(fileset, settings, None).await.unwrap();
+        let restore = async |existing_names| restore_path(&client, &snapshot, &split_path("p"), existing_names).await;
+        assert_eq!(restore(ExistingNames::Replace).await.failures.len(), 2);
+        assert_eq!(restore(ExistingNames::ReplaceOrDelete).await.failures, []);
+        assert_eq!(describe_tree(&client, "p").await, expected);
+    });
+}
+
+#[test]
 fn a_replaced_file_returns_if_the_data_of_its_restoration_is_lost() {
     run_test(2, async |fixture| {
         let [reader, writer] = [AUSTIN, MUNICH].map(|site| AdminClient::new(&fixture.create_client(site)));

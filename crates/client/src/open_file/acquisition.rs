@@ -200,9 +200,7 @@ impl Buffer {
     pub fn accept_grant(self: &Rc<Self>, grant: &FileGrant, sent_at: Duration) -> Result<(), Error> {
         let &FileGrant { level, sequence, delegation, session, .. } = grant;
         self.watch_session.update(|known| known.max(Some(session)));
-        if let Some(size) = grant.visible.as_ref().and_then(|file| file.unchecked_size) {
-            self.shared.set_unchecked_size(Some(size));
-        }
+        grant.visible.iter().for_each(|file| self.accept_allowance(file));
         self.ensure_watch();
         self.handle_access_event(AccessEvent::Granted { level, sequence, delegation, sent_at });
         self.schedule_idle_return();

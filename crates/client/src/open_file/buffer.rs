@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use futures_util::future::Shared;
 use pandofs_chunks::{FileEditor, Manifest};
-use pandofs_protocol::{BufferId, Content, Epoch, FileReference, OpenFile, Sequence};
+use pandofs_protocol::{BufferId, Content, Epoch, FileReference, FilesetId, OpenFile, Sequence};
 use pandofs_runtime::LocalBoxFuture;
 use parking_lot::MutexGuard;
 use tokio::sync::{Mutex, Notify};
@@ -59,6 +59,8 @@ pub(super) struct Buffer {
     pub is_below_reserve: Cell<bool>,
     /// Set from the refusal of a commit by a quota until the next commit.
     pub may_exceed_quota: Cell<bool>,
+    /// Set once a quota has needed it.
+    pub fileset: Cell<Option<FilesetId>>,
     /// A call by name has shown the application a version that the buffer has not examined.
     pub is_other_version_reported: Cell<bool>,
     /// Held while a recall of the delegation is served.
@@ -74,6 +76,7 @@ impl Drop for Buffer {
     fn drop(&mut self) {
         self.get_table().remove_buffer(self);
         self.get_table().copy_ids.borrow_mut().remove(&self.id);
+        self.get_table().unlinked_ids.borrow_mut().remove(&self.id);
         self.get_session().end_watch(&self.client, self.id);
     }
 }
@@ -135,7 +138,7 @@ impl Buffer {
             counter: table.counter.clone(),
             lease_end: Duration::ZERO.into(),
             contact: client.get_session(client.get_home_shard(inode)).contact.clone(),
-            unchecked_size: file.unchecked_size.unwrap_or(u64::MAX).into(),
+            allowance: None.into(),
         };
         let buffer = Rc::new_cyclic(|this| Self {
             id,
@@ -157,6 +160,7 @@ impl Buffer {
             has_passed_probe: Cell::new(false),
             is_below_reserve: Cell::new(false),
             may_exceed_quota: Cell::new(false),
+            fileset: Cell::new(None),
             is_other_version_reported: Cell::new(false),
             recall_lock: Mutex::new(()),
             activities: RefCell::default(),
@@ -165,6 +169,7 @@ impl Buffer {
             self_reference: Cell::new(None),
         });
         buffer.trust_local_chunks(&file.content);
+        buffer.accept_allowance(&file);
         buffer.get_locks().add_buffer(&buffer);
         table.insert_buffer(&buffer);
         table.copy_ids.borrow_mut().extend(buffer.origin.copied_at.and(Some(id)));

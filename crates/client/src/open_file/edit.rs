@@ -7,7 +7,7 @@ use futures_util::future::{Either, select};
 
 use super::acquisition::Caller;
 use super::buffer::{Activity, ActivityGuard};
-use super::quota::describe_growth;
+use super::quota::{CHECK_INTERVAL_BYTES, describe_growth};
 use super::state::{EditKind, EditVerdict, HandleEvent, Linkage, keeps_set_id_bits};
 use super::{APPEND, Barrier, File, Level, LockGuard, WHOLE_FILE};
 use crate::{ChunkError, ChunkRun, Credentials, Error, NamespaceError};
@@ -25,6 +25,8 @@ pub struct Edit<'a> {
     needs_change: bool,
     /// What the quotas allow, if the start of the edit has asked.
     size_limit: Option<u64>,
+    /// Set if the edit has taken so much of a quota that other clients must see it.
+    needs_save: bool,
     activity: ActivityGuard,
 }
 
@@ -62,9 +64,14 @@ impl Edit<'_> {
         })
     }
 
-    fn check_new_size(&self, size: u64) -> Result<(), Error> {
-        let is_refused = self.size_limit.is_some_and(|limit| size > limit.max(self.file.get_size()));
-        if is_refused { Err(NamespaceError::QuotaExceeded.into()) } else { Ok(()) }
+    fn check_new_size(&mut self, size: u64) -> Result<(), Error> {
+        let old_size = self.file.get_size();
+        if let Some(limit) = self.size_limit.filter(|&limit| limit != u64::MAX) {
+            (size <= limit.max(old_size)).then_some(()).ok_or(NamespaceError::QuotaExceeded)?;
+            self.needs_save |= size.saturating_sub(old_size) > CHECK_INTERVAL_BYTES;
+        }
+        self.file.buffer.shared.record_growth(old_size, size);
+        Ok(())
     }
 
     fn apply_change(&mut self, kind: EditKind, change: impl FnOnce() -> Result<(), ChunkError>) -> Result<(), Error> {
@@ -77,14 +84,18 @@ impl Edit<'_> {
         Ok(())
     }
 
-    /// Call after the last edit. It suspends only if the edit clears set-id bits, which must not outlast it, or if the
-    /// disks are known to be full.
+    /// Call after the last edit. It suspends only if the edit clears set-id bits, which must not outlast it, if it
+    /// takes much of a quota, or if the disks are known to be full.
     pub async fn finish(mut self) -> Result<(), Error> {
         if self.needs_change {
             self.set_size(self.file.get_size())?;
         }
-        let Self { file, caller, user, activity, .. } = self;
+        let Self { file, caller, user, needs_save, activity, .. } = self;
         drop(activity);
+        if needs_save {
+            // The edit has taken effect, so `sync` or `close` reports an error.
+            let _ = Box::pin(file.save_edits(&caller, false)).await;
+        }
         // A shell ignores the error of `close`, and would leave an empty file without a message.
         if file.buffer.is_below_reserve.get() && file.get_size() > 0 {
             file.save_edits(&caller, false).await.inspect_err(|&error| file.record_reported_error(&caller, error))?;
@@ -135,7 +146,9 @@ impl File {
             } else if let EditVerdict::RestoreVersion(version) = self.check_edit(&caller, &replaced) {
                 Box::pin(buffer.restore_version(&caller, version)).await?;
                 needs_change = true;
-            } else if size_limit.is_none() && buffer.shared.needs_size_limit(growth_offset, growth_length) {
+            } else if size_limit.is_none()
+                && buffer.shared.needs_size_limit(growth_offset, growth_length, buffer.get_time())
+            {
                 drop(waiter);
                 let result = Box::pin(buffer.fetch_size_limit(&caller, growth_offset, growth_length)).await;
                 size_limit = Some(result.inspect_err(|&error| buffer.observe_error(error))?);
@@ -161,6 +174,7 @@ impl File {
                     replaced,
                     needs_change,
                     size_limit,
+                    needs_save: false,
                     activity: buffer.start_activity(Activity::Edit),
                 });
             }

@@ -77,6 +77,7 @@ impl OpenFiles {
     pub async fn record_unlink(&self, inode: Inode) {
         for buffer in self.list_buffers(inode) {
             buffer.lock_state().set_linkage(Linkage::Unlinked);
+            self.unlinked_ids.borrow_mut().insert(buffer.id);
             // It can continue in a conflict copy, whose delegation another buffer has.
             buffer.handle_access_event(AccessEvent::DelegationDoubted);
             buffer.discard_unneeded_edits();

@@ -8,6 +8,7 @@ use bytes::Bytes;
 use pandofs_chunks::SharedEditor;
 use parking_lot::Mutex;
 
+use super::quota::Allowance;
 use super::state::{Contact, EditKind, EditStamp, FileState, HandleId, Level, Linkage};
 use crate::Attributes;
 use crate::file_clock::FileClock;
@@ -17,11 +18,13 @@ pub(super) struct EditCounter {
     last_number: AtomicU64,
     clock: Arc<FileClock>,
     pause_count: AtomicU64,
+    /// The wrapping sum of the bytes that edits have added to files under a quota.
+    pub quota_growth: AtomicU64,
 }
 
 impl EditCounter {
     pub fn new(clock: Arc<FileClock>) -> Self {
-        Self { last_number: AtomicU64::new(0), clock, pause_count: AtomicU64::new(0) }
+        Self { last_number: AtomicU64::new(0), clock, pause_count: AtomicU64::new(0), quota_growth: AtomicU64::new(0) }
     }
 
     pub fn allocate_number(&self) -> u64 {
@@ -52,8 +55,8 @@ pub(super) struct SharedBuffer {
     pub lease_end: Mutex<Duration>,
     /// That of the file's home shard.
     pub contact: Arc<Mutex<Contact>>,
-    /// The size beyond which an edit asks for the limit of the quotas.
-    pub unchecked_size: AtomicU64,
+    /// `None` if no quota limits the size of the file.
+    pub allowance: Mutex<Option<Allowance>>,
 }
 
 impl SharedBuffer {
@@ -96,7 +99,7 @@ impl SharedFile {
 
     /// Without an `offset`, it appends. Returns the offset of `data`.
     pub fn try_write(&self, offset: Option<u64>, data: &[u8], level: Level, now: Duration) -> Option<u64> {
-        if self.buffer.needs_size_limit(offset, data.len() as u64) {
+        if self.buffer.needs_size_limit(offset, data.len() as u64, now) {
             return None;
         }
         let mut state = self.buffer.state.lock();
@@ -104,8 +107,10 @@ impl SharedFile {
         let user = state
             .find_continued_writer(self.handle)
             .filter(|_| !is_paused && self.buffer.can_serve(&state, level.max(Level::Write), now))?;
+        let old_size = state.get_attributes(self.buffer.content.get_sizes()).size;
         let (kind, offset) = (EditKind::for_write(offset, data), self.buffer.content.try_write(offset, data)?);
         state.record_edit(Some(self.handle), &user, kind, false, self.buffer.counter.create_stamp(now));
+        self.buffer.record_growth(old_size, offset + data.len() as u64);
         Some(offset)
     }
 }

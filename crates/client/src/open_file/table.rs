@@ -40,6 +40,8 @@ pub(crate) struct OpenFiles {
     pub(super) dirty_ids: RefCell<BTreeSet<BufferId>>,
     pub(super) mappable_ids: RefCell<BTreeSet<BufferId>>,
     pub(super) copy_ids: RefCell<BTreeSet<BufferId>>,
+    /// Includes the buffers that this client knows to be [unlinked writers](Buffer::is_unlinked_writer).
+    pub(super) unlinked_ids: RefCell<BTreeSet<BufferId>>,
     /// The buffers whose delegations the next batch returns.
     pub(super) idle_ids: RefCell<BTreeSet<BufferId>>,
     /// The ids that running opens have sent, and that have no buffer yet. Each has the last recall that was answered for it.
@@ -84,6 +86,7 @@ impl OpenFiles {
             dirty_ids: RefCell::default(),
             mappable_ids: RefCell::default(),
             copy_ids: RefCell::default(),
+            unlinked_ids: RefCell::default(),
             idle_ids: RefCell::default(),
             opening_ids: RefCell::default(),
             open_finished: Notify::new(),

@@ -289,7 +289,7 @@ impl Member {
                 buffer.editor.require_epochs(required);
             }
             Some(Refusal::Failed(NamespaceError::QuotaExceeded)) => {
-                buffer.shared.set_unchecked_size(Some(0));
+                buffer.shared.revoke_allowance();
                 buffer.may_exceed_quota.set(true);
             }
             Some(Refusal::Failed(NamespaceError::AlreadyRevived)) => {

@@ -38,6 +38,10 @@ impl Budget {
         self.started_at >= time
     }
 
+    pub fn is_recent(&self, now: Duration) -> bool {
+        now < self.started_at + MAX_MEASUREMENT_AGE
+    }
+
     /// `change` is all that the call adds, and `arrived_at` is set if it has waited for a measurement since that time.
     pub fn admit_change(
         &mut self,
@@ -55,8 +59,7 @@ impl Budget {
                 let Some(limit) = limit.filter(|_| get_field(growth) > 0) else { continue };
                 let room = i128::from(limit) - get_field(measured);
                 let share = room / ROOM_DIVISOR / self.shard_count as i128;
-                let is_within_share =
-                    now < self.started_at + MAX_MEASUREMENT_AGE && get_field(admitted) + get_field(growth) <= share;
+                let is_within_share = self.is_recent(now) && get_field(admitted) + get_field(growth) <= share;
                 if is_current && get_field(growth) > room {
                     return Verdict::Refused;
                 } else if !is_current && !is_within_share {
@@ -64,17 +67,20 @@ impl Budget {
                 }
             }
         }
+        self.record_admission(change);
+        Verdict::Admitted
+    }
+
+    pub fn record_admission(&mut self, change: &FilesetUsage) {
         for (&uid, usage) in &change.users {
             self.admitted.add_usage(uid, Usage { bytes: usage.bytes.max(0), file_count: usage.file_count.max(0) });
         }
-        Verdict::Admitted
     }
 
     /// The part of [`Self::get_byte_room`] on which a writer can rely without a further measurement.
     pub fn get_byte_share(&self, policy: &Policy, uid: u32, now: Duration) -> u64 {
         let share = self.get_byte_room(policy, uid) / ROOM_DIVISOR as u64 / self.shard_count as u64;
-        let is_recent = now < self.started_at + MAX_MEASUREMENT_AGE;
-        if is_recent { share.saturating_sub(self.admitted.total.to_unsigned().0) } else { 0 }
+        if self.is_recent(now) { share.saturating_sub(self.admitted.total.to_unsigned().0) } else { 0 }
     }
 
     /// The bytes that the files of `uid` can have gained since the measurement without exceeding a quota.

@@ -21,6 +21,10 @@ use crate::service::{Failure, NamespaceService};
 
 const SHARD_TIMEOUT: Duration = Duration::from_secs(3);
 
+fn get_counted_size(file: &File) -> u64 {
+    if file.record.is_deleted() { 0 } else { file.get_version().content.size }
+}
+
 impl NamespaceService {
     pub async fn serve_fileset_query(
         &self,
@@ -71,7 +75,7 @@ impl NamespaceService {
         Ok(Some(self.state.find_policy(shard, fileset).map_or(Policy::new(fileset), |policy| Policy::clone(&policy))))
     }
 
-    /// Nothing limits a file without a name, whose bytes do not count.
+    /// The usage omits a file without a name, so the room limits its whole size.
     async fn measure_size_limit(&self, shard: ShardId, inode: Inode) -> Result<u64, Failure<StoreError>> {
         let file = self.store.reads.read(shard, |view| File::load(inode, view)).await?;
         file.iter()
@@ -83,7 +87,7 @@ impl NamespaceService {
         };
         self.measure_usage(policy.fileset, self.store.router.runtime.get_monotonic_time()).await?;
         let room = self.state.budgets.borrow()[&policy.fileset].get_byte_room(&policy, file.get_ownership().uid);
-        Ok(file.get_version().content.size.saturating_add(room))
+        Ok(get_counted_size(&file).saturating_add(room))
     }
 
     /// The value of [`OpenFile::unchecked_size`](pandofs_protocol::OpenFile::unchecked_size).
@@ -91,7 +95,7 @@ impl NamespaceService {
         let (policy, now) = (self.find_byte_policy(shard, file)?, self.store.router.runtime.get_monotonic_time());
         let get_share = |budget: &Budget| budget.get_byte_share(&policy, file.get_ownership().uid, now);
         let share = self.state.budgets.borrow().get(&policy.fileset).map_or(0, get_share);
-        Some(file.get_version().content.size.saturating_add(share))
+        Some(get_counted_size(file).saturating_add(share))
     }
 
     /// The policy of the fileset of `file`, if that limits its size.
@@ -99,7 +103,7 @@ impl NamespaceService {
         let policy = self.state.find_policy(shard, file.record.get_fileset())?;
         let is_limited =
             [None, Some(file.get_ownership().uid)].iter().any(|&uid| policy.get_quota(uid).bytes.is_some());
-        (is_limited && !file.record.is_deleted()).then_some(policy)
+        is_limited.then_some(policy)
     }
 
     async fn read_shard_usage(&self, shard: ShardId, fileset: Option<FilesetId>) -> Result<UsageReport, StoreError> {

@@ -12,13 +12,15 @@ use pandofs_protocol::{
     Redirect, Reply, Usage, Writer,
 };
 use pandofs_store::LockMode;
+use pandofs_transport::ShardId;
 
 use super::{CallResult, Mutation};
 use crate::application::NodeState;
-use crate::filesets::budget::{Verdict, list_limited_uids};
+use crate::filesets::budget::{Budget, Verdict, list_limited_uids};
 use crate::filesets::counters::{Charge, Charges};
 use crate::filesets::policies::{create_policy_operation, create_policy_write};
-use crate::locks::get_policy_lock;
+use crate::locks::{get_policy_lock, get_usage_lock};
+use crate::rows::{RowKey, decode_stored, ranges};
 use crate::service::Failure;
 use crate::stream::{Annotations, encode_operation};
 
@@ -35,6 +37,10 @@ pub(super) struct QuotaState {
     pub is_exempt: bool,
     /// Whether the call commits edits that a client has accepted.
     pub is_commit: bool,
+    /// Set once the call has exceeded the share of its event loop. Such calls run one after another.
+    pub needs_usage_locks: bool,
+    /// The usage of a replaced file whose other links the caller replaces next.
+    pub credit: Option<Charge>,
 }
 
 impl Mutation<'_, '_> {
@@ -196,10 +202,9 @@ impl Mutation<'_, '_> {
             sum.add_usage(uid, usage);
         }
         let now = self.service.store.router.runtime.get_monotonic_time();
-        let verdict = match self.state.budgets.borrow_mut().get_mut(&policy.fileset) {
-            _ if list_limited_uids(&policy, &change).next().is_none() => Verdict::Admitted,
-            Some(budget) => budget.admit_change(&policy, &sum, self.quota.waiting_since, now),
-            None => Verdict::NeedsMeasurement,
+        let verdict = match list_limited_uids(&policy, &change).next() {
+            None => Verdict::Admitted,
+            Some(_) => self.admit_growth(&policy, &change, &sum, now)?,
         };
         match verdict {
             Verdict::Admitted => {
@@ -214,5 +219,51 @@ impl Mutation<'_, '_> {
                 Err(Failure::Redirect(Redirect::Topology))
             }
         }
+    }
+
+    /// `sum` is all that the run adds, including `change`.
+    fn admit_growth(
+        &mut self,
+        policy: &Policy,
+        change: &FilesetUsage,
+        sum: &FilesetUsage,
+        now: Duration,
+    ) -> CallResult<Verdict> {
+        let mut budgets = self.state.budgets.borrow_mut();
+        let Some(budget) = budgets.get_mut(&policy.fileset) else { return Ok(Verdict::NeedsMeasurement) };
+        // The edits of a commit are saved in any case, so it waits for no other call.
+        if self.quota.is_commit {
+            return Ok(budget.admit_change(policy, sum, self.quota.waiting_since, now));
+        } else if !self.quota.needs_usage_locks {
+            let verdict = budget.admit_change(policy, change, None, now);
+            if verdict == Verdict::Admitted || self.quota.waiting_since.is_none() && !budget.is_recent(now) {
+                return Ok(verdict);
+            }
+        }
+        self.quota.needs_usage_locks = true;
+        let verdict = Budget::new(now, self.lock_usage(policy.fileset)?, 1).admit_change(policy, sum, Some(now), now);
+        if verdict == Verdict::Admitted {
+            budget.record_admission(change);
+        }
+        Ok(verdict)
+    }
+
+    /// The usage of `fileset` without [`QuotaState::credit`]. It includes each call that has held these locks before.
+    fn lock_usage(&mut self, fileset: FilesetId) -> CallResult<FilesetUsage> {
+        let (prefix, lock) = (ranges::get_usage_range(Some(fileset)).start, get_usage_lock(fileset));
+        // The calls queue on one shard. Otherwise they would restart each other for the locks of the others.
+        self.transaction.lock(ShardId(1), lock, LockMode::Exclusive)?;
+        let shards = self.service.store.router.layout.list_shards().skip(1);
+        let results =
+            Vec::from_iter(shards.map(|shard| self.transaction.scan(shard, lock, LockMode::Exclusive, &prefix)));
+        let mut usage = FilesetUsage::default();
+        for rows in results {
+            for (key, value) in rows? {
+                let Some(RowKey::Usage { uid, .. }) = RowKey::decode(&key) else { continue };
+                usage.add_usage(uid, decode_stored(&value));
+            }
+        }
+        self.quota.credit.iter().for_each(|credit| usage.add_usage(credit.uid, -credit.usage));
+        Ok(usage)
     }
 }

@@ -192,7 +192,8 @@ impl NamespaceService {
         let body = |transaction: &mut Transaction| {
             let now = user.get_file_time(self.store.router.runtime.get_wall_time());
             required_pins.clear();
-            *quota = QuotaState { waiting_since: quota.waiting_since, ..QuotaState::default() };
+            let QuotaState { waiting_since, needs_usage_locks, .. } = *quota;
+            *quota = QuotaState { waiting_since, needs_usage_locks, ..QuotaState::default() };
             let mut mutation = Mutation {
                 service: self,
                 state: &self.state,

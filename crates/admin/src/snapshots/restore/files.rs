@@ -119,7 +119,7 @@ impl TreeCopy<'_> {
                     .await?;
                 return Ok(existing.attributes.inode);
             }
-            self.place_entry(&target, NewEntry::File(target.to_copy()?)).await
+            self.place_first_link(&target, NewEntry::File(target.to_copy()?), name_count).await
         };
         match result.await {
             Ok(inode) => {

@@ -14,6 +14,16 @@ use crate::snapshots::tree::TreeFile;
 impl TreeCopy<'_> {
     /// Returns the inode that the name of `target` then has.
     pub(super) async fn place_entry(&self, target: &Target, entry: NewEntry) -> Result<Inode, Error> {
+        self.place_first_link(target, entry, 1).await
+    }
+
+    /// Like [`Self::place_entry`]. `name_count` names of the existing file, including this one, are about to get the new inode.
+    pub(super) async fn place_first_link(
+        &self,
+        target: &Target,
+        entry: NewEntry,
+        name_count: usize,
+    ) -> Result<Inode, Error> {
         let (client, parent, name) = (self.client, target.parent.inode, &target.name);
         let Some(existing) = &target.existing else { return client.create_entry(parent, name, entry).await };
         if existing.is_directory() && self.deletes_others() {
@@ -22,7 +32,11 @@ impl TreeCopy<'_> {
             self.change_state(|state| state.has_freed_space |= frees_space);
             client.remove_trees(existing.attributes.inode, children, &self.deleted_count).await?;
         }
-        let replacement = ReplaceEntry { parent, name: name.clone(), expected: existing.attributes.inode, entry };
+        let expected = existing.attributes.inode;
+        // The copy can have deleted other names since it has read `existing`.
+        let replaces_all_links =
+            name_count > 1 && client.read_live_file(expected).await?.attributes.link_count as usize == name_count;
+        let replacement = ReplaceEntry { parent, name: name.clone(), expected, entry, replaces_all_links };
         let inode = match client.get_router().network.get_protocol_gate().is_open() {
             true => client.replace_entry(&replacement).await?,
             false => client.replace_by_rename(replacement, existing).await?,
@@ -62,7 +76,7 @@ impl AdminClient {
 
     /// For a site with nodes of protocol version 4. It needs room for both files, and a crash leaves the temporary name.
     async fn replace_by_rename(&self, replacement: ReplaceEntry, existing: &TreeFile) -> Result<Inode, Error> {
-        let ReplaceEntry { parent, name, expected, entry } = replacement;
+        let ReplaceEntry { parent, name, expected, entry, .. } = replacement;
         let temporary_name = Bytes::from(format!(".restore-{:016x}", self.get_runtime().generate_random()));
         let is_directory = matches!(entry, NewEntry::Directory { .. });
         let inode = self.create_entry(parent, &temporary_name, entry).await?;

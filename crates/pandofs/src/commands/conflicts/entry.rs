@@ -38,10 +38,14 @@ impl Directory {
     pub fn find_entry(&self, path: &Path) -> io::Result<Entry> {
         let mut names = path.strip_prefix(&self.path).map_err(io::Error::other)?.iter();
         let Some(name) = names.next_back() else {
-            let (parent, name) = path.parent().zip(path.file_name()).ok_or(nix::Error::EINVAL)?;
-            return Ok(Self::new(open_entry(&self.descriptor, "..")?, parent.into()).get_entry(name));
+            return Ok(self.open_parent()?.get_entry(path.file_name().ok_or(nix::Error::EINVAL)?));
         };
         Ok(names.try_fold(self.clone(), |directory, name| directory.get_entry(name).open_directory())?.get_entry(name))
+    }
+
+    /// The present parent. It needs the permission to search this directory.
+    pub fn open_parent(&self) -> io::Result<Self> {
+        Ok(Self::new(open_entry(&self.descriptor, "..")?, self.path.parent().ok_or(nix::Error::EINVAL)?.into()))
     }
 
     /// It is valid while this value exists.

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::ffi::OsString;
 use std::fs::{self, File, Metadata};
 use std::io::{self, BufRead, BufReader};
+use std::mem;
 use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
@@ -32,33 +33,69 @@ pub struct Merger<'a> {
 
 /// Two directories whose entries are being merged.
 struct DirectoryPair {
-    source_entry: Entry,
     source: Directory,
     target: Directory,
+    progress: Progress,
+}
+
+/// The part of a [`DirectoryPair`] that needs no descriptor.
+struct Progress {
+    /// Those of the source and of the target.
+    inodes: [u64; 2],
     remaining_names: Vec<OsString>,
     earlier_failure_count: usize,
+}
+
+impl DirectoryPair {
+    /// Opens the pair that had `progress` when the merge descended to this one.
+    fn reopen_parents(&self, progress: Progress) -> Result<Self> {
+        let (source, target) = (self.source.open_parent()?, self.target.open_parent()?);
+        ensure!(
+            [source.read_metadata()?.ino(), target.read_metadata()?.ino()] == progress.inodes,
+            "{:?} or {:?} was moved meanwhile",
+            self.source.path,
+            self.target.path
+        );
+        Ok(Self { source, target, progress })
+    }
 }
 
 impl Merger<'_> {
     /// A failure is printed and counted, so that it does not stop the other entries.
     pub fn merge_path(&mut self, source: &Entry, target: &Entry) {
-        let mut stack = Vec::new();
-        let result = self.merge_entry(source, target, &mut stack);
+        let result =
+            self.merge_entry(source, target).and_then(|pair| pair.map_or(Ok(()), |pair| self.merge_tree(source, pair)));
         self.report_failure(&source.get_path(), &target.get_path(), result);
-        while let Some(mut pair) = stack.pop() {
-            if let Some(name) = pair.remaining_names.pop() {
-                let (source, target, index) = (pair.source.get_entry(&name), pair.target.get_entry(&name), stack.len());
-                stack.push(pair);
-                match self.merge_entry(&source, &target, &mut stack) {
-                    Err(error) if error.downcast_ref().map(io::Error::kind) == Some(io::ErrorKind::CrossesDevices) => {
-                        stack[index].remaining_names.clear();
-                        self.report_failure(&source.parent.path, &target.parent.path, Err(anyhow!(FILESET_MESSAGE)));
+    }
+
+    /// Only two levels are open at a time, so the limit of descriptors does not limit the depth. `top` is the source of `pair`.
+    fn merge_tree(&mut self, top: &Entry, mut pair: DirectoryPair) -> Result<()> {
+        let (mut parent, mut ancestors) = (None::<DirectoryPair>, Vec::new());
+        loop {
+            while let Some(name) = pair.progress.remaining_names.pop() {
+                let (source, target) = (pair.source.get_entry(&name), pair.target.get_entry(&name));
+                match self.merge_entry(&source, &target) {
+                    Ok(Some(child)) => {
+                        ancestors.extend(parent.replace(mem::replace(&mut pair, child)).map(|each| each.progress))
                     }
-                    result => self.report_failure(&source.get_path(), &target.get_path(), result),
+                    Err(error) if error.downcast_ref().map(io::Error::kind) == Some(io::ErrorKind::CrossesDevices) => {
+                        pair.progress.remaining_names.clear();
+                        self.report_failure(&pair.source.path, &pair.target.path, Err(anyhow!(FILESET_MESSAGE)));
+                    }
+                    result => self.report_failure(&source.get_path(), &target.get_path(), result.map(drop)),
                 }
-            } else if self.failure_count == pair.earlier_failure_count {
-                self.report_failure(&pair.source.path, &pair.target.path, remove_merged_directory(&pair));
             }
+            if self.failure_count == pair.progress.earlier_failure_count {
+                let entry = parent
+                    .as_ref()
+                    .zip(pair.source.path.file_name())
+                    .map(|(parent, name)| parent.source.get_entry(name));
+                let result = remove_merged_directory(entry.as_ref().unwrap_or(top), &pair);
+                self.report_failure(&pair.source.path, &pair.target.path, result);
+            }
+            let Some(next) = parent else { return Ok(()) };
+            parent = ancestors.pop().map(|progress| next.reopen_parents(progress)).transpose()?;
+            pair = next;
         }
     }
 
@@ -69,18 +106,17 @@ impl Merger<'_> {
         }
     }
 
-    /// Two directories are only pushed on `stack`.
-    fn merge_entry(&self, source: &Entry, target: &Entry, stack: &mut Vec<DirectoryPair>) -> Result<()> {
+    /// Two directories are only opened.
+    fn merge_entry(&self, source: &Entry, target: &Entry) -> Result<Option<DirectoryPair>> {
         match source.rename_exclusively(target) {
             Err(error) if error.kind() == io::ErrorKind::AlreadyExists => {}
-            result => return Ok(result?),
+            result => return Ok(result.map(|()| None)?),
         }
         let control = MountControl(File::open(source.parent.get_stable_path())?);
         let source_token = control.get_change_token(&source.name)?;
         let (source_metadata, target_metadata) = (source.read_metadata()?, target.read_metadata()?);
         if source_metadata.is_dir() && target_metadata.is_dir() {
-            stack.push(self.open_pair(source, target)?);
-            Ok(())
+            return self.open_pair(source, target).map(Some);
         } else if are_identical(source, &source_metadata, target, &target_metadata)? {
             let get_state = |each: &Metadata| (each.ino(), each.size(), each.ctime(), each.ctime_nsec());
             // Both were equal at this check. A later change of `target` counts as one that follows the merge.
@@ -93,13 +129,14 @@ impl Merger<'_> {
                 Err(error) if error.kind() == io::ErrorKind::ResourceBusy => {
                     bail!("{:?} is being changed", source.get_path())
                 }
-                result => Ok(result?),
+                result => result?,
             }
         } else if source.parent.path == target.parent.path {
-            report_action("differs", &source.get_path(), None)
+            report_action("differs", &source.get_path(), None)?;
         } else {
-            self.move_with_suffix(source, Inode(source_metadata.ino()), target)
+            self.move_with_suffix(source, Inode(source_metadata.ino()), target)?;
         }
+        Ok(None)
     }
 
     /// The checks apply to the opened directories, whichever names those have later.
@@ -116,7 +153,8 @@ impl Merger<'_> {
         );
         let names = fs::read_dir(source.get_stable_path())?.map(|entry| Ok(entry?.file_name()));
         let (remaining_names, earlier_failure_count) = (names.collect::<Result<_>>()?, self.failure_count);
-        Ok(DirectoryPair { source_entry: source_entry.clone(), source, target, remaining_names, earlier_failure_count })
+        let inodes = [source_metadata.ino(), target_metadata.ino()];
+        Ok(DirectoryPair { source, target, progress: Progress { inodes, remaining_names, earlier_failure_count } })
     }
 
     fn move_with_suffix(&self, source: &Entry, inode: Inode, target: &Entry) -> Result<()> {
@@ -133,7 +171,7 @@ impl Merger<'_> {
     }
 }
 
-fn remove_merged_directory(DirectoryPair { source_entry, source, target, .. }: &DirectoryPair) -> Result<()> {
+fn remove_merged_directory(source_entry: &Entry, DirectoryPair { source, target, .. }: &DirectoryPair) -> Result<()> {
     let target_xattrs = read_xattrs(&target.get_stable_path())?;
     ensure!(
         read_xattrs(&source.get_stable_path())?.iter().all(|(name, value)| target_xattrs.get(name) == Some(value)),

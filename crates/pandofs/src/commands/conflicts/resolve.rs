@@ -176,6 +176,11 @@ impl Loser {
             Choice::Both => {
                 let new_entry = match &new_path {
                     Some(new_path) => {
+                        let last_name = new_path.as_os_str().as_bytes().rsplit(|&byte| byte == b'/').next();
+                        ensure!(
+                            last_name != Some(b".") && (last_name != Some(b"") || entry.read_metadata()?.is_dir()),
+                            "NEW_PATH {new_path:?} names a directory, and not the new path of {path:?}; add a name to it"
+                        );
                         let resolved = ResolvedPath::resolve_for_change(new_path, false)?;
                         let path = resolved.get_path();
                         Directory::new(resolved.directory, resolved.directory_path).find_entry(&path)

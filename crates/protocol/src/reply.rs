@@ -79,6 +79,8 @@ pub enum Reply {
     Policy(crate::Policy),
     Usage(crate::UsageReport),
     SizeLimit(u64),
+    Ownerships(Vec<Vec<crate::Ownership>>),
+    IsReassigned(bool),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

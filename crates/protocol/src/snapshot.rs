@@ -45,6 +45,11 @@ pub enum SnapshotCall {
     ListStatuses,
     /// Like `Create`, for a snapshot of the kind [`SnapshotKind::Undo`](pandofs_types::SnapshotKind::Undo).
     CreateUndo { id: u64 },
+    /// `Ownerships`: for each of `files`, those that protect it beside the one in the snapshot. `files` are as for `ReadFiles`. It
+    /// and the following call need protocol version 5.
+    ListLaterOwnerships { files: Vec<SnapshotInode> },
+    /// `IsReassigned`: whether a `chmod`, `chown` or `chgrp` of the live `directory` has followed the snapshot.
+    CheckReassignment { directory: Inode, timestamp: u64 },
 }
 
 impl SnapshotCall {
@@ -58,10 +63,12 @@ impl SnapshotCall {
             Self::Create { .. } | Self::CreateUndo { .. } | Self::List | Self::ListStatuses | Self::Delete { .. } => {
                 ShardId::TOPOLOGY
             }
-            Self::Enter { directory, .. } => shards.get_home_shard(*directory),
+            Self::Enter { directory, .. } | Self::CheckReassignment { directory, .. } => {
+                shards.get_home_shard(*directory)
+            }
             Self::Lookup { parent, is_split, name } => get_entry_shard(parent, *is_split, NameHash::compute(name)),
             Self::ListDirectory { directory, is_split, cursor } => get_entry_shard(directory, *is_split, *cursor),
-            Self::ReadFiles { files, .. } => {
+            Self::ReadFiles { files, .. } | Self::ListLaterOwnerships { files } => {
                 files.first().map_or(ShardId::TOPOLOGY, |file| shards.get_home_shard(file.inode))
             }
         }

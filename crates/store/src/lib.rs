@@ -34,7 +34,7 @@ pub use attachment::{
 pub use error::StoreError;
 pub use history::catalog::{SnapshotEvent, assign_distinct_names};
 pub use history::{
-    HORIZON_DELAY, RetainedHistory, RetentionOwner, RowsAsOf, SiteHistory, create_retention_write,
+    HORIZON_DELAY, LaterValues, RetainedHistory, RetentionOwner, RowsAsOf, SiteHistory, create_retention_write,
     decode_retention_row, get_retention_range,
 };
 pub use merge::job::{JobAborted, JobCommit, JobStep};

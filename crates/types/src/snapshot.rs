@@ -4,7 +4,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::SiteId;
 
-/// For root, and again for all other users together. Concurrent calls at several sites can exceed this number.
+/// For root, and again for all other users together, apart from a few that each user can always take. Concurrent calls at several
+/// sites can exceed this number.
 pub const MAX_MANUAL_SNAPSHOT_COUNT: usize = 255;
 pub const MAX_SNAPSHOT_NAME_BYTES: usize = 128;
 

@@ -6,9 +6,9 @@
 
 **Cause.** Only the ancestors of the source counted with their present ownership.
 
-**Fix.** Each file and directory is restricted by its present ownership, except in a restoration to the same path. The command cannot read the last
-ownership of a deleted file, so the copy of that still has its mode of the snapshot.
+**Fix.** Each file and directory is restricted by the ownerships that protect it in the snapshot, except in a restoration to the same path. The first fix
+read the live file, and so missed deleted and replaced ones. The node now lists the ownerships that it checks for a read.
 
 **Cost.** One further read for each batch of files from a snapshot. Not measured.
 
-**Test.** The case, and `admin/tests/cluster/restorations.rs`.
+**Test.** The case, `copy_of_snapshot_exposes_deleted_file`, and `admin/tests/cluster/restorations.rs`.

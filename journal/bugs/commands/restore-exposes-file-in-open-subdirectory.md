@@ -9,7 +9,10 @@
 **Fix.** Each narrowing that revokes a search permission is a bypassed barrier. An existing directory below it is restricted if it gets an entry or wider
 access. New inodes for those directories would keep their modes, but cannot replace a directory with its other files in one step.
 
-**Cost.** Those directories have narrower modes than in the snapshot, and the command prints them. It does not know who has a directory open. So it
-does not protect against a user who entered before an earlier narrowing, by `chmod` or by an interrupted `restore`.
+That missed a user who had entered before an earlier `chmod` or `restore`. So a private directory is also bypassed if its ownership has been assigned since
+the snapshot, unless an unchanged directory above it excludes the same users. Its ctime cannot tell, because each new entry changes that.
+
+**Cost.** Those directories have narrower modes than in the snapshot, and the command prints them. A repetition no longer widens them, because it does not
+know who has one open. One further call for each existing private directory. A subdirectory that was opened at another path or before the snapshot is not noticed.
 
 **Test.** The case, and `admin/tests/cluster/restorations.rs`.

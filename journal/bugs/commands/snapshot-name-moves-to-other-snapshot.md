@@ -9,6 +9,8 @@
 **Fix.** A site publishes the derived name before it removes the earlier snapshot. The first fix stored it at each site alone, and
 [the sites could then disagree](snapshot-names-are-swapped-between-sites.md).
 
-**Cost.** If the deleting site never had both snapshots, the later one loses its suffix.
+A site that lacked the later snapshot could still delete the earlier one without that step. So a site now also publishes the name before it lists it.
 
-**Test.** The case.
+**Cost.** The first listing after a clash needs all shards of its site. During a rolling upgrade, the later snapshot still loses its suffix.
+
+**Test.** The case, and `snapshot_name_outlasts_remote_deletion`.

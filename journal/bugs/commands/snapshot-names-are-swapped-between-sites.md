@@ -9,6 +9,6 @@
 **Fix.** A suffix is stored only by the published event `Rename`, which a site commits before a deletion or expiry that would change a name. So the names are
 a function of the merged events. Tombstones of names were the other option, but need version vectors in the rows and a collection of their own.
 
-**Cost.** A new event, which needs protocol version 5. If the deleting site never had both snapshots, the later one loses its suffix at all sites.
+**Cost.** A new event, which needs protocol version 5.
 
 **Test.** The case, and `admin/tests/cluster/snapshots.rs`.

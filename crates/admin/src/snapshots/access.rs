@@ -61,9 +61,14 @@ impl Guards {
         grants_to_all(barrier, bits) || self.ownerships.iter().any(is_sufficient)
     }
 
+    /// Whether every user who can reach the target can search a directory with `barrier`.
+    pub fn implies_search(&self, barrier: Ownership) -> bool {
+        self.implies_barrier(barrier, SEARCH)
+    }
+
     /// The ownership for the copy of a file or directory with `ownership`, which was below a directory with `barrier`.
     pub fn restrict_copy(&self, mut ownership: Ownership, barrier: Ownership) -> Ownership {
-        if self.implies_barrier(barrier, SEARCH) {
+        if self.implies_search(barrier) {
             return ownership;
         }
         for (shift, granted) in CLASS_SHIFTS.into_iter().zip(list_granted_bits(barrier, ownership.gid)) {
@@ -121,8 +126,9 @@ pub(super) fn excludes_both_groups(existing: Ownership, narrowed: Ownership, sou
 
 /// Whether some user can list, search or change a directory with the ownership `after`, but not with `before`.
 pub(super) fn widens_access(before: Ownership, after: Ownership) -> bool {
-    (before.uid, before.gid) != (after.uid, after.gid)
-        || after.mode & !before.mode & 0o077 != 0
+    let mut classes = CLASS_SHIFTS.into_iter().zip(list_granted_bits(before, after.gid));
+    before.uid != after.uid
+        || classes.any(|(shift, granted)| after.mode >> shift & 0o7 & !granted != 0)
         || before.mode & !after.mode & u32::from(mode_bits::STICKY) != 0 && after.mode & 0o022 != 0
 }
 

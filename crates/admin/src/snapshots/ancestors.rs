@@ -5,7 +5,7 @@ use futures_util::{StreamExt, TryStreamExt, stream};
 use pandofs_client::{Error, NamespaceError, expect_reply};
 use pandofs_protocol::{
     Call, HistoryQuery, HistoryRecord, Inode, Location, Ownership, PRESENT, SNAPSHOT_DIRECTORY_NAME, Snapshot,
-    VersionId, find_snapshot,
+    SnapshotCall, VersionId, find_snapshot,
 };
 use pandofs_transport::ShardId;
 
@@ -13,7 +13,6 @@ use super::access::Guards;
 use super::tree::{DIRECTORY_CONCURRENCY, ignore_absent};
 use super::{SnapshotFile, TreeFile};
 use crate::AdminClient;
-use crate::admin_client::ignore_inaccessible;
 
 /// What a restoration, a clone or a tag copies.
 #[derive(Clone, Debug)]
@@ -21,6 +20,8 @@ pub struct CopySource {
     pub file: TreeFile,
     /// A user can read `file` only with the search permission of each.
     pub(super) barriers: Vec<Ownership>,
+    /// Those of `barriers` that were in effect at the snapshot.
+    pub(super) former_barriers: Vec<Ownership>,
     /// The names from the root, for the source of a restoration.
     pub(super) path: Option<Vec<Bytes>>,
 }
@@ -47,7 +48,12 @@ impl AdminClient {
         }
         let mut source = match &snapshot {
             Some(snapshot) => self.find_source_below(snapshot, directory, names).await?,
-            None => CopySource { file: self.read_live_file(directory).await?, barriers: Vec::new(), path: None },
+            None => CopySource {
+                file: self.read_live_file(directory).await?,
+                barriers: Vec::new(),
+                former_barriers: Vec::new(),
+                path: None,
+            },
         };
         let live_parent = match parent {
             Some(parent) => parent,
@@ -72,6 +78,30 @@ impl AdminClient {
     pub(super) async fn fetch_guards(&self, directory: Inode) -> Result<Guards, Error> {
         let ownerships = self.list_path_ownerships(directory).await?.into_iter();
         Ok(ownerships.fold(Guards::new(self.get_credentials().uid), Guards::with_guard))
+    }
+
+    /// Those of [`Self::fetch_guards`] that have not been assigned since the snapshot with `timestamp`. A user whom the others
+    /// exclude can have `directory` open.
+    pub(super) async fn fetch_stable_guards(&self, directory: Inode, timestamp: u64) -> Result<Guards, Error> {
+        let mut guards = Guards::new(self.get_credentials().uid);
+        for inode in [Inode::ROOT].into_iter().chain(self.get_path(directory).await?.iter().map(|each| each.inode)) {
+            let guard = self.fetch_ownership(inode).await?;
+            if !guards.implies_search(guard) && !self.is_access_reassigned(inode, timestamp).await? {
+                guards = guards.with_guard(guard);
+            }
+        }
+        Ok(guards)
+    }
+
+    /// See [`SnapshotCall::CheckReassignment`]. Nodes of protocol version 4 cannot tell.
+    pub(super) async fn is_access_reassigned(&self, directory: Inode, timestamp: u64) -> Result<bool, Error> {
+        if !self.get_router().network.get_protocol_gate().is_open() {
+            return Ok(false);
+        }
+        expect_reply!(
+            self.send_snapshot_call(SnapshotCall::CheckReassignment { directory, timestamp }).await?,
+            IsReassigned
+        )
     }
 
     /// The ownerships of the live `directory` and of its ancestors.
@@ -116,11 +146,12 @@ impl AdminClient {
             let credentials = self.get_credentials();
             Ownership { uid: credentials.uid, gid: credentials.gid, mode: 0o700 }
         }));
-        for SnapshotFile { attributes, .. } in files.into_iter().chain(former_ancestors.into_iter().flatten()) {
-            barriers.push(attributes.get_ownership());
-            barriers.extend(ignore_inaccessible(self.fetch_ownership(attributes.inode).await)?);
-        }
-        Ok(CopySource { file, barriers, path: None })
+        files.extend(former_ancestors.into_iter().flatten());
+        barriers.extend(files.iter().map(|file| file.attributes.get_ownership()));
+        let former_barriers = barriers.clone();
+        let references = files.iter().map(|file| file.reference).collect();
+        barriers.extend(self.fetch_later_ownerships(references).await?.into_values().flatten());
+        Ok(CopySource { file, barriers, former_barriers, path: None })
     }
 
     /// The ancestors that `directory` has in `snapshot`, or `None` if the user cannot find them.

@@ -18,6 +18,9 @@ pub(super) const DIRECTORY_CONCURRENCY: usize = 16;
 /// The calls for single files that one directory has in flight.
 pub(super) const FILE_CONCURRENCY: usize = 8;
 
+/// By inode. See [`SnapshotCall::ListLaterOwnerships`].
+pub(super) type LaterOwnerships = BTreeMap<Inode, Vec<Ownership>>;
+
 #[derive(Clone, Copy, Debug)]
 enum FileId {
     Live(Inode),
@@ -43,6 +46,10 @@ pub struct TreeFile {
 impl TreeFile {
     pub(super) fn get_live_inode(&self) -> Option<Inode> {
         if let FileId::Live(inode) = self.id { Some(inode) } else { None }
+    }
+
+    pub(super) fn get_snapshot_reference(&self) -> Option<SnapshotInode> {
+        if let FileId::Snapshot(reference) = self.id { Some(reference) } else { None }
     }
 
     pub fn is_directory(&self) -> bool {
@@ -153,27 +160,36 @@ impl AdminClient {
         Ok(children)
     }
 
-    /// The present ownership of each of `files` that is in a snapshot, and that still exists.
-    pub(super) async fn fetch_live_ownerships(
-        &self,
-        files: impl Iterator<Item = &TreeFile>,
-    ) -> Result<BTreeMap<Inode, Ownership>, Error> {
-        let files = files.filter(|file| file.get_live_inode().is_none());
-        let mut inodes = Vec::from_iter(files.map(|file| file.attributes.inode));
+    /// For each of `files`, which are in one snapshot, the ownerships that protect it beside the one that it has there.
+    pub(super) async fn fetch_later_ownerships(&self, mut files: Vec<SnapshotInode>) -> Result<LaterOwnerships, Error> {
         let (shards, mut ownerships) = (ShardMap::new(&self.get_router().layout), BTreeMap::new());
-        inodes.sort_by_key(|&inode| shards.get_home_shard(inode));
-        for mut inodes in inodes.chunk_by(|&left, &right| shards.get_home_shard(left) == shards.get_home_shard(right)) {
-            while !inodes.is_empty() {
-                let results = self.read_first_files(inodes).await?;
-                for (&inode, result) in
-                    inodes.split_off(..results.len()).ok_or(Error::UnexpectedReply)?.iter().zip(results)
-                {
-                    let ownership = match result {
-                        Err(NamespaceError::AccessDenied) => self.fetch_ownership(inode).await,
-                        result => result.map(|file| file.attributes.get_ownership()).map_err(Error::from),
-                    };
-                    ownerships.extend(ignore_inaccessible(ownership)?.map(|ownership| (inode, ownership)));
-                }
+        let get_shard = |file: &SnapshotInode| shards.get_home_shard(file.inode);
+        files.sort_by_key(get_shard);
+        let groups = files.chunk_by(|left, right| get_shard(left) == get_shard(right));
+        for batch in groups.flat_map(|group| group.chunks(MAX_BATCH_FILE_COUNT)) {
+            let inodes = Vec::from_iter(batch.iter().map(|file| file.inode));
+            let results = if self.get_router().network.get_protocol_gate().is_open() {
+                let call = SnapshotCall::ListLaterOwnerships { files: batch.to_vec() };
+                expect_reply!(self.send_snapshot_call(call).await?, Ownerships)?
+            } else {
+                self.fetch_live_ownerships(&inodes).await?
+            };
+            ownerships.extend(inodes.into_iter().zip(results));
+        }
+        Ok(ownerships)
+    }
+
+    /// For a site with nodes of protocol version 4, which know only the ownership of those of `inodes` that still exist.
+    async fn fetch_live_ownerships(&self, inodes: &[Inode]) -> Result<Vec<Vec<Ownership>>, Error> {
+        let mut ownerships = Vec::new();
+        while ownerships.len() < inodes.len() {
+            let remaining = &inodes[ownerships.len()..];
+            for (&inode, result) in remaining.iter().zip(self.read_first_files(remaining).await?) {
+                let ownership = match result {
+                    Err(NamespaceError::AccessDenied) => self.fetch_ownership(inode).await,
+                    result => result.map(|file| file.attributes.get_ownership()).map_err(Error::from),
+                };
+                ownerships.push(Vec::from_iter(ignore_inaccessible(ownership)?));
             }
         }
         Ok(ownerships)

@@ -8,7 +8,9 @@ use bytes::Bytes;
 use futures_util::future::{join_all, select};
 use pandofs_admin::{AdminClient, ExistingNames, recover_lost_files};
 use pandofs_chunks::ChunkError;
-use pandofs_client::{AccessMask, AttributeChanges, Client, Credentials, Error, FileKind, Inode, NamespaceError};
+use pandofs_client::{
+    AccessMask, AttributeChanges, Client, Credentials, Error, FileKind, Inode, NamespaceError, Rename,
+};
 use pandofs_progress::{get_site_position, retire_sites, wait_for_merges};
 use pandofs_protocol::{Call, MAX_MANUAL_SNAPSHOT_COUNT, Snapshot, SnapshotKind, find_snapshot};
 use pandofs_runtime::disk::Disk;
@@ -378,6 +380,39 @@ fn a_later_restriction_applies_to_a_snapshot_even_after_the_file_is_purged() {
 }
 
 #[test]
+fn a_restriction_of_a_removed_successor_outlasts_its_history() {
+    let mut options = NodeOptions::default();
+    options.consensus.checkpoint_dirty_bytes = 1 << 10;
+    run_test_with_sites(7, &["austin"], options, async |fixture| {
+        let root = fixture.create_admin(AUSTIN);
+        let user = AdminClient::new(&root.with_credentials(Credentials::new(1000, 1000, Vec::new())));
+        let save_files = async || {
+            for path in ["public", "private"] {
+                root.write_file(b"temporary", b"content").await.unwrap();
+                change_mode(&root, "temporary", 0o644).await;
+                let rename = Rename::new((Inode::ROOT, b"temporary"), (Inode::ROOT, path.as_bytes()));
+                root.rename_entry(rename).await.unwrap();
+            }
+        };
+        save_files().await;
+        let snapshot = root.create_snapshot("first", None).await.unwrap();
+        save_files().await;
+        change_mode(&root, "private", 0o600).await;
+        remove_path(&root, "private").await;
+        root.create_snapshot("second", None).await.unwrap();
+        remove_path(&root, "public").await;
+        for round in 0..3 {
+            assert_eq!(read_path(&user, &snapshot, "public").await, Ok("content".into()));
+            assert_eq!(read_path(&user, &snapshot, "private").await, Err(NamespaceError::AccessDenied.into()));
+            for index in 0..40 {
+                root.write_file(format!("{round}-{index}").as_bytes(), &[1; 500]).await.unwrap();
+                fixture.sleep(Duration::from_millis(200)).await;
+            }
+        }
+    });
+}
+
+#[test]
 fn concurrent_snapshots_with_one_name_are_both_kept() {
     run_test(8, async |fixture| {
         let clients = [AUSTIN, MUNICH].map(|site| fixture.create_admin(site));
@@ -480,6 +515,22 @@ fn restorations_and_manual_snapshots_do_not_use_up_each_others_limit() {
         let mut remaining = client.list_snapshots().await.unwrap();
         remaining.retain(|snapshot| snapshot.definition.kind == SnapshotKind::Undo);
         assert_eq!(remaining, undo_snapshots[1..]);
+    });
+}
+
+#[test]
+fn each_user_can_take_a_snapshot_however_many_the_others_have() {
+    run_test_with_sites(12, &["austin"], NodeOptions::default(), async |fixture| {
+        let (root, mut counts) = (fixture.create_admin(AUSTIN), Vec::new());
+        for uid in 1..=10 {
+            let (user, mut count) =
+                (AdminClient::new(&root.with_credentials(Credentials::new(uid, uid, Vec::new()))), 0);
+            while user.create_snapshot(&format!("{uid}-{count}"), None).await.is_ok() {
+                count += 1;
+            }
+            counts.push(count);
+        }
+        assert_eq!(counts, [128, 64, 32, 16, 8, 8, 8, 8, 8, 8]);
     });
 }
 

@@ -7,6 +7,7 @@ pub(crate) mod space;
 mod successors;
 
 use std::cell::Cell;
+use std::convert::Infallible;
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -14,7 +15,8 @@ use pandofs_protocol::{
     Error, MAX_MANUAL_SNAPSHOT_COUNT, Reply, Snapshot, SnapshotCall, SnapshotDefinition, SnapshotKind, SnapshotStatus,
     find_snapshot, is_reserved_snapshot_name, validate_snapshot_name,
 };
-use pandofs_store::{SnapshotEvent, StoreError, assign_distinct_names};
+use pandofs_runtime::HashMap;
+use pandofs_store::{SnapshotEvent, Store, StoreError, assign_distinct_names};
 use pandofs_transport::{ShardId, SiteId};
 
 use crate::permissions::User;
@@ -24,6 +26,8 @@ const UNDO_LIFETIME: Duration = Duration::from_secs(24 * 3600);
 
 /// The snapshots for tags that a user can have beyond all limits.
 const TAG_SNAPSHOT_COUNT: usize = 16;
+/// The manual snapshots that a user can have, however many the others have.
+const RESERVED_SNAPSHOT_COUNT: usize = 8;
 
 type SnapshotResult<T> = Result<T, Failure<StoreError>>;
 
@@ -53,6 +57,10 @@ impl NamespaceService {
                 self.list_in_snapshot(shard, user, directory, cursor).await
             }
             SnapshotCall::ReadFiles { ref files, mask } => self.read_snapshot_files(shard, user, files, mask).await,
+            SnapshotCall::ListLaterOwnerships { ref files } => self.list_later_ownerships(shard, user, files).await,
+            SnapshotCall::CheckReassignment { directory, timestamp } => {
+                self.check_access_reassignment(shard, user, directory, timestamp).await
+            }
         };
         result.map_err(|failure| match failure {
             Failure::Store(StoreError::HistoryExpired) => Error::StaleInode.into(),
@@ -63,6 +71,7 @@ impl NamespaceService {
 
     async fn list_snapshots(&self, user: &User) -> SnapshotResult<Vec<Snapshot>> {
         self.store.reads.wait_for_acknowledged(ShardId::TOPOLOGY).await?;
+        self.publish_conflict_suffixes().await?;
         let (mut snapshots, site_names) = (self.store.shards.list_snapshots(), &self.state.site_names);
         let describe_retirement = |(origin, timestamp): (SiteId, u64)| {
             let (name, kind) = (format!("retired-{}", site_names[origin.to_index()]), SnapshotKind::Retirement);
@@ -83,6 +92,30 @@ impl NamespaceService {
         let mut snapshots = assign_distinct_names(snapshots, site_names);
         snapshots.sort_by_key(|snapshot| snapshot.definition.created_at);
         Ok(snapshots)
+    }
+
+    /// A name that a user has seen must outlast the earlier snapshot, which a site that lacks the later one can delete.
+    async fn publish_conflict_suffixes(&self) -> Result<(), StoreError> {
+        let find_rename = |store: &Store, snapshots: &[Snapshot]| {
+            let mut first_holders = HashMap::<&str, &SnapshotDefinition>::default();
+            let mut definitions = snapshots.iter().map(|snapshot| &snapshot.definition);
+            definitions.find_map(|each| {
+                let first = *first_holders.entry(&each.name).or_insert(each);
+                (first.id != each.id).then(|| store.find_snapshot_rename(snapshots, first)).flatten()
+            })
+        };
+        while let snapshots = self.store.shards.list_snapshots()
+            && find_rename(&self.store, &snapshots).is_some()
+        {
+            let store = self.store.clone();
+            let choose_event = move |snapshots: Vec<Snapshot>| Ok::<_, Infallible>(find_rename(&store, &snapshots));
+            match self.store.change_snapshots(choose_event).await {
+                // A refused site publishes nothing, and its snapshots stay readable.
+                Err(StoreError::SiteRefused) => break,
+                result => _ = result?,
+            }
+        }
+        Ok(())
     }
 
     async fn create_snapshot(
@@ -181,5 +214,10 @@ fn has_room(snapshots: &[Snapshot], uid: u32, is_for_tag: bool) -> bool {
     let shared_count = manual.filter(|each| each.owner_uid != 0).count();
     let max_count =
         if uid == 0 { MAX_MANUAL_SNAPSHOT_COUNT } else { MAX_MANUAL_SNAPSHOT_COUNT.saturating_sub(shared_count) };
-    own_count < if is_for_tag { MAX_MANUAL_SNAPSHOT_COUNT + TAG_SNAPSHOT_COUNT } else { max_count }
+    own_count
+        < if is_for_tag {
+            MAX_MANUAL_SNAPSHOT_COUNT + TAG_SNAPSHOT_COUNT
+        } else {
+            max_count.max(RESERVED_SNAPSHOT_COUNT)
+        }
 }

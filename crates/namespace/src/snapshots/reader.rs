@@ -9,6 +9,7 @@ use pandofs_runtime::codec::decode;
 use pandofs_storage::{KeyRange, ScanLimit};
 use pandofs_store::{LockId, Row, RowsAsOf};
 
+use super::successors::DeletedFile;
 use crate::application::NodeState;
 use crate::file::{File, RangeSource, RowSource, load_copy_owner};
 use crate::permissions::User;
@@ -101,7 +102,7 @@ impl SnapshotReader<'_> {
         } else if !partition.header.is_visible() {
             return Err(Error::NotFound);
         } else if mask != AccessMask::NONE {
-            let latest = load_partition(directory, |key| self.rows.get_live(key), |key| self.rows.get_latest(key));
+            let latest = self.load_latest_partition(directory);
             self.check_access(
                 [&partition, &latest].map(|each| each.header.get_ownership()),
                 FileKind::Directory,
@@ -213,11 +214,38 @@ impl SnapshotReader<'_> {
             .flatten()
     }
 
-    /// The names that a regular file has in the snapshot, if it has been deleted since.
-    pub fn list_vacated_names(&self, attributes: &pandofs_protocol::Attributes) -> Vec<Location> {
-        let key = RowKey::File(attributes.inode).encode();
-        let is_deleted = attributes.kind == FileKind::Regular && self.rows.get_live(&key).is_none();
-        let record = is_deleted.then(|| self.rows.get(&key)).flatten().map(|value| decode_stored::<FileRecord>(&value));
-        record.into_iter().flat_map(|record| record.links).map(|link| link.location).collect()
+    /// The ownerships that have replaced the one that `inode` has in the snapshot, even if it has been deleted since.
+    pub fn list_later_ownerships(&self, inode: Inode) -> Result<Vec<Ownership>, Error> {
+        if is_directory_inode(inode) {
+            return Ok(vec![self.load_latest_partition(inode).header.get_ownership()]);
+        }
+        let Ok(file) = File::load(inode, &mut { self.rows });
+        Ok(self.list_ownerships(&file.ok_or(Error::NotFound)?).skip(1).collect())
+    }
+
+    /// Whether the owner, group or mode of the live `directory` has been assigned since the snapshot, even to their earlier values.
+    pub fn has_reassigned_access(&self, directory: Inode) -> bool {
+        let list_assignments = |Partition { header, .. }: Partition| {
+            let assignments = header.attributes.common.ownership.list_current_assignments();
+            Vec::from_iter(assignments.filter_map(|(timestamp, ..)| timestamp))
+        };
+        let earlier = load_partition(directory, |key| self.rows.get(key), |key| self.rows.get(key));
+        list_assignments(earlier) != list_assignments(self.load_latest_partition(directory))
+    }
+
+    fn load_latest_partition(&self, directory: Inode) -> Partition {
+        load_partition(directory, |key| self.rows.get_live(key), |key| self.rows.get_latest(key))
+    }
+
+    /// `None` unless `inode` is a regular file that has been deleted since the snapshot.
+    pub fn find_deleted_file(&self, inode: Inode) -> Option<DeletedFile> {
+        let key = RowKey::File(inode).encode();
+        let value = self.rows.get_live(&key).is_none().then(|| self.rows.get(&key)).flatten()?;
+        let record = Some(decode_stored::<FileRecord>(&value)).filter(|record| record.kind == FileKind::Regular)?;
+        let list_locations = |record: FileRecord| Vec::from_iter(record.links.into_iter().map(|link| link.location));
+        let last_locations =
+            self.rows.get_latest(&key).map_or(Vec::new(), |value| list_locations(decode_stored(&value)));
+        let ownership = record.attributes.ownership.get_value();
+        Some(DeletedFile { inode, ownership, locations: list_locations(record), last_locations })
     }
 }

@@ -1,10 +1,11 @@
 //! The calls that read a snapshot. Each runs on the leader of one shard.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use bytes::Bytes;
 use futures_util::future::try_join_all;
-use pandofs_crdt::{DirectoryRecord, FileKind, Inode};
+use pandofs_crdt::{DirectoryRecord, FileKind, Inode, Ownership};
 use pandofs_protocol::limits::validate_name;
 use pandofs_protocol::{
     AccessMask, Attributes, BATCH_BYTES, Error, MAX_BATCH_FILE_COUNT, NameHash, Reply, SnapshotInode, SnapshotPage,
@@ -20,7 +21,7 @@ use crate::permissions::User;
 use crate::rows::{RowKey, TokenSecret, decode_stored};
 use crate::service::NamespaceService;
 
-pub(super) const PEER_TIMEOUT: Duration = Duration::from_secs(3);
+const PEER_TIMEOUT: Duration = Duration::from_secs(3);
 
 fn issue_token(secret: &TokenSecret, timestamp: u64, inode: Inode) -> SnapshotInode {
     let hash =
@@ -33,7 +34,7 @@ fn issue_token(secret: &TokenSecret, timestamp: u64, inode: Inode) -> SnapshotIn
 }
 
 /// The client repeats a call whose read of another shard has failed.
-fn convert_peer_error(error: SnapshotError) -> StoreError {
+pub(super) fn convert_peer_error(error: SnapshotError) -> StoreError {
     if error.cause == StoreError::HistoryExpired { error.cause } else { StoreError::Aborted }
 }
 
@@ -62,7 +63,12 @@ impl NamespaceService {
         SiteHistory::new(&self.store.router, self.store.site).with_timeout(PEER_TIMEOUT)
     }
 
-    async fn fetch_partition(&self, shard: ShardId, directory: Inode, timestamp: u64) -> Result<Partition, StoreError> {
+    pub(super) async fn fetch_partition(
+        &self,
+        shard: ShardId,
+        directory: Inode,
+        timestamp: u64,
+    ) -> Result<Partition, StoreError> {
         let history = self.get_site_history();
         let union =
             history.get_as_of(shard, RowKey::Union(directory).encode(), timestamp).await.map_err(convert_peer_error)?;
@@ -162,28 +168,26 @@ impl NamespaceService {
         files: &[SnapshotInode],
         mask: AccessMask,
     ) -> SnapshotResult<Reply> {
-        let is_valid = (1..=MAX_BATCH_FILE_COUNT).contains(&files.len())
-            && [AccessMask::NONE, AccessMask::READ, AccessMask::EXECUTE].contains(&mask)
-            && files.iter().all(|file| self.state.shards.get_home_shard(file.inode) == shard);
-        let timestamp = files.first().filter(|_| is_valid).ok_or(Error::InvalidArgument)?.timestamp;
-        self.verify_snapshot_tokens(timestamp, files).await?;
+        let is_valid = [AccessMask::NONE, AccessMask::READ, AccessMask::EXECUTE].contains(&mask);
+        is_valid.then_some(()).ok_or(Error::InvalidArgument)?;
+        let timestamp = self.verify_batch(shard, files).await?;
         let read_files = |reader: SnapshotReader| {
-            let (mut byte_count, mut results, mut vacated_names) = (0, Vec::new(), Vec::new());
+            let (mut byte_count, mut results, mut deleted_files) = (0, Vec::new(), BTreeMap::new());
             while let Some(file) = files.get(results.len()).filter(|_| byte_count < BATCH_BYTES) {
                 let result = reader.read_file(file.inode, mask);
                 if let Ok(file) = &result {
                     byte_count += file.content.len() + count_xattr_bytes(&file.xattrs);
                     if mask != AccessMask::NONE && !user.has_owner_rights(file.attributes.get_ownership()) {
-                        let locations = reader.list_vacated_names(&file.attributes).into_iter();
-                        vacated_names.extend(locations.map(|location| (results.len(), location)));
+                        deleted_files
+                            .extend(reader.find_deleted_file(file.attributes.inode).map(|file| (results.len(), file)));
                     }
                 }
                 results.push(result);
             }
-            Ok((results, vacated_names))
+            Ok((results, deleted_files))
         };
-        let (mut results, vacated_names) = self.read_as_of(shard, user, timestamp, read_files).await?;
-        for (index, ownership) in self.list_successors(shard, vacated_names).await? {
+        let (mut results, deleted_files) = self.read_as_of(shard, user, timestamp, read_files).await?;
+        for (index, ownership) in self.list_successors((shard, timestamp), &deleted_files).await? {
             let check_access = |mask| user.check_access(ownership, FileKind::Regular, mask);
             if let Err(error) = check_access(AccessMask::READ).or(check_access(mask)) {
                 results[index] = Err(error);
@@ -193,6 +197,52 @@ impl NamespaceService {
             file.attributes = self.combine_former_partitions(file.attributes.inode, timestamp).await?;
         }
         Ok(Reply::SourceFiles(results))
+    }
+
+    pub(super) async fn list_later_ownerships(
+        &self,
+        shard: ShardId,
+        user: &User,
+        files: &[SnapshotInode],
+    ) -> SnapshotResult<Reply> {
+        let timestamp = self.verify_batch(shard, files).await?;
+        let read_files = |reader: SnapshotReader| {
+            let ownerships = files.iter().map(|file| reader.list_later_ownerships(file.inode));
+            let deleted_files = files
+                .iter()
+                .enumerate()
+                .filter_map(|(index, file)| Some((index, reader.find_deleted_file(file.inode)?)));
+            Ok((ownerships.collect::<Result<Vec<_>, _>>()?, BTreeMap::from_iter(deleted_files)))
+        };
+        self.store.reads.wait_for_acknowledged(shard).await?;
+        let (mut ownerships, deleted_files) = self.read_as_of(shard, user, timestamp, read_files).await?;
+        for (index, ownership) in self.list_successors((shard, timestamp), &deleted_files).await? {
+            // A successor never excludes the owner of the deleted file.
+            ownerships[index].push(Ownership { uid: deleted_files[&index].ownership.uid, ..ownership });
+        }
+        Ok(Reply::Ownerships(ownerships))
+    }
+
+    pub(super) async fn check_access_reassignment(
+        &self,
+        shard: ShardId,
+        user: &User,
+        directory: Inode,
+        timestamp: u64,
+    ) -> SnapshotResult<Reply> {
+        self.store.reads.wait_for_acknowledged(shard).await?;
+        let is_reassigned =
+            self.read_as_of(shard, user, timestamp, |reader| Ok(reader.has_reassigned_access(directory))).await?;
+        Ok(Reply::IsReassigned(is_reassigned))
+    }
+
+    /// Returns the timestamp of `files`, whose home must be `shard`.
+    async fn verify_batch(&self, shard: ShardId, files: &[SnapshotInode]) -> SnapshotResult<u64> {
+        let is_valid = files.len() <= MAX_BATCH_FILE_COUNT
+            && files.iter().all(|file| self.state.shards.get_home_shard(file.inode) == shard);
+        let timestamp = files.first().filter(|_| is_valid).ok_or(Error::InvalidArgument)?.timestamp;
+        self.verify_snapshot_tokens(timestamp, files).await?;
+        Ok(timestamp)
     }
 
     async fn combine_former_partitions(&self, directory: Inode, timestamp: u64) -> Result<Attributes, StoreError> {

@@ -20,7 +20,7 @@ use crate::output::{escape_path, format_table, format_time, print_json, print_js
 use crate::tree_path::TreePath;
 
 const RESTRICTION_MESSAGE: &str =
-    "it has a narrower mode or another owner than its source, which is below a private directory or has become private";
+    "it has a narrower mode or another owner or group than its source, so that no private file becomes readable";
 
 #[derive(Subcommand)]
 pub enum UserSnapshotCommand {

@@ -74,6 +74,24 @@ impl Table {
         self.evaluate_rows(key, self.load_writes(key, u64::MAX, true).into_iter())
     }
 
+    /// Up to `max_count` values that the row `key` had when it was deleted after `timestamp`, newest first. Compaction drops
+    /// those that are not the last before a retained timestamp. The row must have no deltas.
+    pub fn list_deleted_values(&self, key: &[u8], timestamp: u64, max_count: usize) -> Vec<Bytes> {
+        let (mut values, mut is_deleted) = (Vec::new(), false);
+        if max_count > 0 && get_live_range().contains(key) {
+            let _ = self.visit_history(&get_row_range(key, u64::MAX), u64::MAX, &mut |key, value| {
+                let (write, Some(value)) = (HistoryKey::decode_stored(key), value) else {
+                    return ControlFlow::Continue(());
+                };
+                values.extend((is_deleted && write.kind != WriteKind::Delete).then(|| Bytes::copy_from_slice(value)));
+                is_deleted = write.kind == WriteKind::Delete;
+                let is_done = write.timestamp <= timestamp || values.len() == max_count;
+                if is_done { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
+            });
+        }
+        values
+    }
+
     /// Scans the start of `range` as of `timestamp`. `limit` bounds the history rows that are read, and must not be zero.
     pub fn scan_as_of(&self, range: &KeyRange, timestamp: u64, limit: ScanLimit) -> HistoryPage {
         let history = collect_rows(limit, |visitor| self.visit_history(&get_history_range(range), timestamp, visitor));

@@ -13,7 +13,7 @@ mod service;
 pub use horizon::HORIZON_DELAY;
 pub use owners::{RetainedHistory, RetentionOwner, create_retention_write, decode_retention_row, get_retention_range};
 use pandofs_storage::{HistoryTags, KeyRange, Table, WriteId, get_history_range};
-pub use reads::RowsAsOf;
+pub use reads::{LaterValues, RowsAsOf};
 pub use service::SiteHistory;
 
 use crate::shard::command::TransactionId;

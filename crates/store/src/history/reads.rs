@@ -5,6 +5,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use pandofs_storage::{HistoryPage, KeyRange, ScanLimit, Table};
 use pandofs_transport::ShardId;
+use serde::{Deserialize, Serialize};
 
 use crate::shard::leader::Leader;
 use crate::{Reads, StoreError};
@@ -20,6 +21,14 @@ pub struct RowsAsOf<'a> {
     timestamp: u64,
 }
 
+/// What has become of a row after a timestamp.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct LaterValues {
+    pub live: Option<Bytes>,
+    /// See [`Table::list_deleted_values`].
+    pub deleted: Vec<Bytes>,
+}
+
 impl RowsAsOf<'_> {
     pub fn get(&self, key: &[u8]) -> Option<Bytes> {
         self.table.get_as_of(key, self.timestamp)
@@ -33,6 +42,13 @@ impl RowsAsOf<'_> {
     /// The present value of a row that [`Self::get`] finds, or its last one if it has been deleted since.
     pub fn get_latest(&self, key: &[u8]) -> Option<Bytes> {
         self.get_live(key).or_else(|| self.table.get_last_value(key))
+    }
+
+    /// The result has deleted values only while it has fewer than `max_count` values in all.
+    pub fn get_later_values(&self, key: &[u8], max_count: usize) -> LaterValues {
+        let live = self.get_live(key);
+        let max_count = max_count.saturating_sub(live.is_some().into());
+        LaterValues { live, deleted: self.table.list_deleted_values(key, self.timestamp, max_count) }
     }
 
     /// `limit` bounds the history rows that are read, of which the page can have fewer.

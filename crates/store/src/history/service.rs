@@ -12,7 +12,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use super::owners::list_retentions;
-use super::{RetainedHistory, RetentionOwner, RowsAsOf};
+use super::{LaterValues, RetainedHistory, RetentionOwner, RowsAsOf};
 use crate::shard::leader::Leader;
 use crate::{Row, SnapshotError, Store, StoreError};
 
@@ -40,6 +40,12 @@ pub(crate) enum HistoryRequest {
     SetRetention(RetentionOwner, RetainedHistory),
     /// From the topology leader.
     LimitRetention(Retention),
+    /// The reply is for the first keys. It needs protocol version 5.
+    GetLater {
+        keys: Vec<Bytes>,
+        timestamp: u64,
+        max_count: usize,
+    },
 }
 
 impl Store {
@@ -48,7 +54,18 @@ impl Store {
         let shard = leader.shard;
         match request {
             HistoryRequest::Get { keys, timestamp } => {
-                self.reads.read_as_of(shard, timestamp, |rows| encode(&get_first_values(rows, &keys))).await
+                let count_bytes = |value: &Option<Bytes>| value.as_ref().map_or(0, Bytes::len);
+                self.reads
+                    .read_as_of(shard, timestamp, |rows| encode(&fill_page(&keys, |key| rows.get(key), count_bytes)))
+                    .await
+            }
+            HistoryRequest::GetLater { keys, timestamp, max_count } => {
+                let count_bytes =
+                    |values: &LaterValues| values.live.iter().chain(&values.deleted).map(Bytes::len).sum();
+                let read_page =
+                    |rows: &RowsAsOf| fill_page(&keys, |key| rows.get_later_values(key, max_count), count_bytes);
+                self.reads.wait_for_acknowledged(shard).await?;
+                self.reads.read_as_of(shard, timestamp, |rows| encode(&read_page(rows))).await
             }
             HistoryRequest::Scan { range, timestamp } => {
                 self.reads.read_as_of(shard, timestamp, |rows| encode(&rows.scan(&range, PAGE))).await
@@ -77,11 +94,11 @@ impl Store {
 }
 
 /// The values of as many of `keys` as fill a page.
-fn get_first_values(rows: &RowsAsOf, keys: &[Bytes]) -> Vec<Option<Bytes>> {
+fn fill_page<T>(keys: &[Bytes], read: impl Fn(&[u8]) -> T, count_bytes: impl Fn(&T) -> usize) -> Vec<T> {
     let mut byte_count = 0;
     let get_value = |key: &Bytes| {
-        let value = (byte_count < PAGE.byte_count).then(|| rows.get(key))?;
-        byte_count += value.as_ref().map_or(0, Bytes::len);
+        let value = (byte_count < PAGE.byte_count).then(|| read(key))?;
+        byte_count += count_bytes(&value);
         Some(value)
     };
     keys.iter().take(PAGE.row_count).map_while(get_value).collect()
@@ -118,10 +135,38 @@ impl SiteHistory {
         keys: Vec<Bytes>,
         timestamp: u64,
     ) -> Result<Vec<Option<Bytes>>, SnapshotError> {
+        self.fetch_pages(shard, keys, |keys| HistoryRequest::Get { keys, timestamp }).await
+    }
+
+    /// [`RowsAsOf::get_later_values`] for each of `keys`, after all commits that `shard` has acknowledged. During a rolling
+    /// upgrade, the result has only the live values.
+    pub async fn get_later_values(
+        &self,
+        shard: ShardId,
+        keys: Vec<Bytes>,
+        timestamp: u64,
+        max_count: usize,
+    ) -> Result<Vec<LaterValues>, SnapshotError> {
+        if !self.router.network.get_protocol_gate().is_open() {
+            // The reply raises the clock above the commit timestamps of that shard.
+            let query = self.router.call_leader::<_, ()>(self.site, shard, Service::Leadership, &(), self.timeout);
+            query.await.map_err(|_| SnapshotError { shard, cause: StoreError::TimedOut })?;
+            let values = self.get_many_as_of(shard, keys, self.router.clock.generate_timestamp()).await?;
+            return Ok(values.into_iter().map(|live| LaterValues { live, deleted: Vec::new() }).collect());
+        }
+        self.fetch_pages(shard, keys, |keys| HistoryRequest::GetLater { keys, timestamp, max_count }).await
+    }
+
+    async fn fetch_pages<T: DeserializeOwned>(
+        &self,
+        shard: ShardId,
+        keys: Vec<Bytes>,
+        create_request: impl Fn(Vec<Bytes>) -> HistoryRequest,
+    ) -> Result<Vec<T>, SnapshotError> {
         let mut values = Vec::new();
         while values.len() < keys.len() {
             let keys = keys[values.len()..].iter().take(PAGE.row_count).cloned().collect();
-            values.append(&mut self.send_request(shard, HistoryRequest::Get { keys, timestamp }).await?);
+            values.append(&mut self.send_request(shard, create_request(keys)).await?);
         }
         Ok(values)
     }

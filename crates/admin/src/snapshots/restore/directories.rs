@@ -44,15 +44,17 @@ impl TreeCopy<'_> {
         if target.source.get_live_inode().is_some_and(|inode| self.state.borrow().top_inode == Some(inode)) {
             return self.record_refusal(target, NamespaceError::MoveIntoDescendant.into());
         }
+        let mut was_open = false;
         let prepare = async {
             let sources = self.client.list_children(&target.source).await?;
-            let live_ownerships = self.fetch_live_ownerships(sources.values()).await?;
+            let later_ownerships = self.fetch_later_ownerships(sources.values()).await?;
             let (guards, children) = self.select_guards(&mut target, &sources).await?;
-            Ok((self.prepare_directory(&target, &guards, children).await?, sources, live_ownerships, guards))
+            was_open = self.was_directory_open(&target).await?;
+            Ok((self.prepare_directory(&target, &guards, children).await?, sources, later_ownerships, guards))
         };
-        let (PreparedDirectory { inode, mut children, narrowed }, sources, live_ownerships, guards) =
+        let (PreparedDirectory { inode, mut children, narrowed }, sources, later_ownerships, guards) =
             match prepare.await {
-                Ok((Ok(prepared), sources, live_ownerships, guards)) => (prepared, sources, live_ownerships, guards),
+                Ok((Ok(prepared), sources, later_ownerships, guards)) => (prepared, sources, later_ownerships, guards),
                 Ok((Err(cause), ..)) => return self.record_kept_target(&target, cause.into()),
                 Err(error) => return self.record_refusal(target, error),
             };
@@ -62,17 +64,18 @@ impl TreeCopy<'_> {
             (target.parent.bypassed_barriers.clone(), target.parent.has_new_owner);
         if let Some((existing, narrowed)) = target.existing.as_ref().zip(narrowed) {
             has_new_owner |= narrowed.uid != existing.attributes.uid;
-            if revokes_search(existing.attributes.get_ownership(), narrowed)
-                && !bypassed_barriers.contains(&source_ownership)
-            {
+            was_open |= revokes_search(existing.attributes.get_ownership(), narrowed);
+            if was_open && !bypassed_barriers.contains(&source_ownership) {
                 bypassed_barriers.push(source_ownership);
             }
         }
+        let stable_guards = target.parent.stable_guards.clone();
         let directory = Rc::new(TargetDirectory {
             parent: Some(target.parent.clone()),
             name: target.name.clone(),
             inode,
             guards: guards.with_guard(source_ownership),
+            stable_guards: if was_open { stable_guards } else { stable_guards.with_guard(source_ownership) },
             bypassed_barriers,
             has_new_owner,
             has_other_files: Cell::new(false),
@@ -80,7 +83,7 @@ impl TreeCopy<'_> {
         let create_target = |(name, source)| {
             let existing = if self.existing_names == ExistingNames::Keep { None } else { children.remove(&name) };
             let mut target = Target { parent: directory.clone(), name, source, existing };
-            self.restrict_to_live(&mut target, &live_ownerships);
+            self.restrict_to_live(&mut target, &later_ownerships);
             target
         };
         let targets = sources.into_iter().map(create_target).collect();
@@ -93,7 +96,22 @@ impl TreeCopy<'_> {
         });
     }
 
-    /// The directories above do not protect an existing directory from a user whom they admitted until now, since that user can have
+    /// Whether the existing directory can have admitted a user since the snapshot whom its source excludes.
+    async fn was_directory_open(&self, Target { parent, source, existing, .. }: &Target) -> Result<bool, Error> {
+        let is_barrier = !parent.stable_guards.implies_search(source.attributes.get_ownership());
+        match existing
+            .as_ref()
+            .filter(|existing| is_barrier && existing.is_directory())
+            .zip(source.get_snapshot_reference())
+        {
+            Some((existing, source)) => {
+                self.client.is_access_reassigned(existing.attributes.inode, source.timestamp).await
+            }
+            None => Ok(false),
+        }
+    }
+
+    /// The directories above do not protect an existing directory from a user whom they have admitted, since that user can have
     /// it open. So it is restricted, unless the copy discloses nothing through it. In that case, this also returns its children.
     async fn select_guards(
         &self,
@@ -199,7 +217,11 @@ impl TreeCopy<'_> {
                 let Ownership { uid, gid, mode } = to_plain_ownership(narrowed);
                 let cause =
                     format!("{KEPT_ACCESS_MESSAGE}; it has the owner {uid}, the group {gid} and the mode {mode:o}");
-                self.record_failure(&target.parent, &target.name, cause);
+                // A clone only adds entries to its target, so it is complete.
+                match self.existing_names {
+                    ExistingNames::Keep => self.record_restriction(&target),
+                    _ => self.record_failure(&target.parent, &target.name, cause),
+                }
             }
         }
         if let Err(error) = self.copy_directory_attributes(&target.source, directory.inode, ownership).await {
@@ -262,7 +284,7 @@ impl TreeCopy<'_> {
 }
 
 /// Whether `existing` already shows its users all that a copy of `source` would. The entries of a directory are not compared.
-fn is_disclosed(source: &TreeFile, existing: &TreeFile) -> bool {
+pub(super) fn is_disclosed(source: &TreeFile, existing: &TreeFile) -> bool {
     source.is_directory() && existing.is_directory()
         || have_equal_contents(source, existing)
             && source.attributes.get_ownership() == existing.attributes.get_ownership()

@@ -18,10 +18,10 @@ use pandofs_client::{Error, NamespaceError};
 use pandofs_protocol::{FileKind, Inode, Ownership};
 use serde::{Deserialize, Serialize};
 
-use self::directories::FilledDirectory;
+use self::directories::{FilledDirectory, is_disclosed};
 use super::CopySource;
 use super::access::Guards;
-use super::tree::{DIRECTORY_CONCURRENCY, TreeFile};
+use super::tree::{DIRECTORY_CONCURRENCY, LaterOwnerships, TreeFile};
 use crate::AdminClient;
 
 /// Its paths are relative to the parent of the target.
@@ -35,7 +35,7 @@ pub struct CopyReport {
     /// With their causes.
     pub failures: Vec<(Bytes, String)>,
     /// The copies that have less access than their sources, in place of the protection by a directory above those, or by
-    /// their present ownership.
+    /// their present ownership. Also the target of a clone that keeps its access to protect its other files.
     pub restricted_paths: Vec<Bytes>,
 }
 
@@ -56,8 +56,10 @@ struct TargetDirectory {
     name: Bytes,
     inode: Inode,
     guards: Guards,
-    /// The sources of this directory and those above it whose narrowing has excluded a user. That user can still have an existing
-    /// directory below them open.
+    /// Those of `guards` that have been in effect since the snapshot.
+    stable_guards: Guards,
+    /// The sources of this directory and those above it that exclude a user whom the directory can have admitted since the
+    /// snapshot. That user can still have an existing directory below them open.
     bypassed_barriers: Vec<Ownership>,
     /// Whether this directory or one above it was taken from its owner.
     has_new_owner: bool,
@@ -148,22 +150,34 @@ impl AdminClient {
     /// After an error, nothing has changed.
     pub async fn copy_tree(
         &self,
-        CopySource { file, barriers, path: source_path }: CopySource,
+        CopySource { file, barriers, former_barriers, path: source_path }: CopySource,
         CopyTarget { parent, name, existing, path }: CopyTarget,
         existing_names: ExistingNames,
     ) -> Result<CopyReport, Error> {
         let guards =
             if name.is_empty() { Guards::new(self.get_credentials().uid) } else { self.fetch_guards(parent).await? };
+        let is_in_place = path.is_some() && path == source_path;
+        let (mut stable_guards, mut bypassed_barriers) = (guards.clone(), Vec::new());
+        if let Some(reference) = file.get_snapshot_reference().filter(|_| is_in_place && !name.is_empty()) {
+            stable_guards = self.fetch_stable_guards(parent, reference.timestamp).await?;
+            bypassed_barriers.extend(former_barriers.into_iter().filter(|&each| !stable_guards.implies_search(each)));
+        }
+        // A user who has the parent open still needs the permission to search that.
+        let top_guards = match &existing {
+            _ if bypassed_barriers.is_empty() => None,
+            Some(existing) if is_disclosed(&file, existing) => None,
+            _ => Some(stable_guards.clone().with_guard(self.fetch_ownership(parent).await?)),
+        };
         let parent = Rc::new(TargetDirectory {
             parent: None,
             name: Bytes::new(),
             inode: parent,
             guards,
-            bypassed_barriers: Vec::new(),
+            stable_guards,
+            bypassed_barriers,
             has_new_owner: false,
             has_other_files: Cell::new(false),
         });
-        let is_in_place = path.is_some() && path == source_path;
         let copy = TreeCopy {
             client: self,
             existing_names,
@@ -171,10 +185,11 @@ impl AdminClient {
             deleted_count: Cell::new(0),
             state: RefCell::default(),
         };
-        let live_ownerships = copy.fetch_live_ownerships(iter::once(&file)).await?;
+        let later_ownerships = copy.fetch_later_ownerships(iter::once(&file)).await?;
         let mut top = Target { parent: parent.clone(), name, source: file, existing };
-        copy.restrict_to_live(&mut top, &live_ownerships);
+        copy.restrict_to_live(&mut top, &later_ownerships);
         copy.restrict_source(&mut top, &parent.guards, &barriers);
+        top_guards.iter().for_each(|guards| copy.restrict_source(&mut top, guards, &parent.bypassed_barriers));
         copy.copy_all_entries(top).await;
         // The mode of a parent can deny the access to its children.
         while let Some((_, directories)) = copy.change_state(|state| state.filled.pop_last()) {
@@ -230,20 +245,18 @@ impl TreeCopy<'_> {
         }
     }
 
-    async fn fetch_live_ownerships(
-        &self,
-        sources: impl Iterator<Item = &TreeFile>,
-    ) -> Result<BTreeMap<Inode, Ownership>, Error> {
-        self.client.fetch_live_ownerships(sources.filter(|_| !self.is_in_place)).await
+    async fn fetch_later_ownerships(&self, sources: impl Iterator<Item = &TreeFile>) -> Result<LaterOwnerships, Error> {
+        let references = sources.filter(|_| !self.is_in_place).filter_map(TreeFile::get_snapshot_reference);
+        self.client.fetch_later_ownerships(references.collect()).await
     }
 
-    /// A file in a snapshot is also protected by its present ownership, which is among `live_ownerships`.
-    fn restrict_to_live(&self, target: &mut Target, live_ownerships: &BTreeMap<Inode, Ownership>) {
+    /// A file in a snapshot is also protected by its ownerships in `later_ownerships`.
+    fn restrict_to_live(&self, target: &mut Target, later_ownerships: &LaterOwnerships) {
         let (source, guards) = (&target.source, &target.parent.guards);
-        if let Some(&live) = live_ownerships.get(&source.attributes.inode) {
-            let restricted = guards.restrict_to_live(source.attributes.get_ownership(), live, source.is_directory());
-            self.set_source_ownership(target, restricted);
-        }
+        let limits = later_ownerships.get(&source.attributes.inode).into_iter().flatten();
+        let restrict = |ownership, &limit| guards.restrict_to_live(ownership, limit, source.is_directory());
+        let restricted = limits.fold(source.attributes.get_ownership(), restrict);
+        self.set_source_ownership(target, restricted);
     }
 
     /// Gives the source of `target` the ownership that replaces the protection by `barriers`.
@@ -262,8 +275,12 @@ impl TreeCopy<'_> {
         }
         (attributes.uid, attributes.mode) = (restricted.uid, restricted.mode as u16);
         if restricted.mode != original.mode || credentials.can_change_ids(restricted, Some(original.uid), None) {
-            self.change_state(|state| state.report.restricted_paths.push(target.parent.format_path(&target.name)));
+            self.record_restriction(target);
         }
+    }
+
+    fn record_restriction(&self, target: &Target) {
+        self.change_state(|state| state.report.restricted_paths.push(target.parent.format_path(&target.name)));
     }
 
     fn record_failure(&self, parent: &TargetDirectory, name: &Bytes, cause: String) {

@@ -42,7 +42,21 @@ struct IoThread {
     connection_token: Arc<()>,
 }
 
-fn start_thread() -> mpsc::UnboundedSender<TaskFactory> {
+impl IoThread {
+    fn get_or_start(&self) -> io::Result<&mpsc::UnboundedSender<TaskFactory>> {
+        match self.tasks.get() {
+            Some(tasks) => Ok(tasks),
+            // The thread that loses a race ends with its sender.
+            None => start_thread().map(|tasks| self.tasks.get_or_init(|| tasks)),
+        }
+    }
+}
+
+pub(crate) fn start_first_thread() -> io::Result<()> {
+    IO_THREADS[0].get_or_start().map(drop)
+}
+
+fn start_thread() -> io::Result<mpsc::UnboundedSender<TaskFactory>> {
     let (sender, mut receiver) = mpsc::unbounded_channel::<TaskFactory>();
     let run_tasks = move || {
         let event_loop = Builder::new_current_thread().enable_all().build_local(LocalOptions::default());
@@ -52,8 +66,8 @@ fn start_thread() -> mpsc::UnboundedSender<TaskFactory> {
             }
         });
     };
-    thread::Builder::new().name("bulk-io".into()).spawn(run_tasks).expect("the process can start a thread");
-    sender
+    thread::Builder::new().name("bulk-io".into()).spawn(run_tasks)?;
+    Ok(sender)
 }
 
 /// The I/O thread's ends of the channels of one connection.
@@ -98,11 +112,13 @@ pub(crate) async fn run_bulk_connection(
     select(pin!(receive_input), pin!(send_output)).await.factor_first().0
 }
 
-/// Uses the thread with the fewest connections.
+/// Uses the thread with the fewest connections, among those that run or can start. Without any, it closes the connection.
 fn spawn_transfer(mut stream: Stream, channels: Channels) {
-    let thread = IO_THREADS.iter().min_by_key(|thread| Arc::strong_count(&thread.connection_token));
-    let IoThread { tasks, connection_token } = thread.expect("the process has a core");
-    let token = connection_token.clone();
+    let mut threads = Vec::from_iter(IO_THREADS.iter());
+    threads.sort_by_cached_key(|thread| Arc::strong_count(&thread.connection_token));
+    let mut usable = threads.into_iter().filter_map(|thread| Some((thread.get_or_start().ok()?, thread)));
+    let Some((tasks, thread)) = usable.next() else { return };
+    let token = thread.connection_token.clone();
     let create_task = move || -> LocalBoxFuture<'static, ()> {
         Box::pin(async move {
             let (_token, input) = (token, channels.input.clone());
@@ -116,7 +132,7 @@ fn spawn_transfer(mut stream: Stream, channels: Channels) {
             select(pin!(input.closed()), pin!(transfer)).await;
         })
     };
-    drop(tasks.get_or_init(start_thread).send(Box::new(create_task)));
+    drop(tasks.send(Box::new(create_task)));
 }
 
 async fn transfer_frames(stream: Stream, Channels { mut output, input, has_pending_calls }: Channels) -> io::Error {

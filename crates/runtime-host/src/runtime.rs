@@ -41,9 +41,15 @@ static COMPUTATION_POOL: LazyLock<tokio::runtime::Runtime> = LazyLock::new(|| {
     Builder::new_current_thread()
         .max_blocking_threads(std::thread::available_parallelism().map_or(1, usize::from))
         .thread_name("computation")
+        .thread_keep_alive(Duration::MAX)
         .build()
         .expect("a runtime without drivers needs no file descriptor")
 });
+
+/// Gives [`COMPUTATION_POOL`] a thread, which it keeps.
+pub(crate) fn start_computation_thread() {
+    COMPUTATION_POOL.spawn_blocking(|| ());
+}
 
 struct HostRuntime {
     start: Instant,

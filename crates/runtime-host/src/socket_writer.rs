@@ -23,6 +23,11 @@ pub(crate) fn delegate_output(socket: Arc<SharedSocket>) {
     QUEUE.with(|queue| queue.send(socket)).expect("the writer thread outlives its queue");
 }
 
+/// Starts the thread of the calling event loop now.
+pub(crate) fn start_own_thread() {
+    QUEUE.with(|_| ());
+}
+
 fn start_thread() -> Sender<Arc<SharedSocket>> {
     let (sender, receiver) = channel();
     let builder = thread::Builder::new().name("socket-writer".into());

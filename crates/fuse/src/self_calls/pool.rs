@@ -15,6 +15,7 @@ use pandofs_runtime::HashMap;
 use tokio::sync::oneshot;
 
 const IDLE_TIMEOUT: Duration = Duration::from_secs(10);
+const SPAWN_RETRY_DELAY: Duration = Duration::from_millis(500);
 
 type Job = Box<dyn FnOnce() + Send>;
 
@@ -34,6 +35,12 @@ struct State {
     activities: HashMap<u32, Activity>,
 }
 
+impl State {
+    fn lacks_thread(&self) -> bool {
+        self.jobs.len() > self.idle_count
+    }
+}
+
 /// A job can wait for any time, so none waits for a thread.
 pub(super) struct ThreadPool {
     state: Mutex<State>,
@@ -48,9 +55,7 @@ impl ThreadPool {
         thread::Builder::new().name("control-spawner".into()).spawn(move || {
             let _ = result_sender.send(leave_descriptor_table());
             for pool in receiver.iter().filter_map(|pool| pool.upgrade()) {
-                if let Err(error) = thread::Builder::new().name("control".into()).spawn(move || pool.run_jobs()) {
-                    tracing::warn!(%error, "cannot start a control thread; the job waits for another one");
-                }
+                pool.start_thread();
             }
         })?;
         result.recv().map_err(io::Error::other)??;
@@ -65,7 +70,7 @@ impl ThreadPool {
     {
         let ((sender, receiver), mut state) = (oneshot::channel(), self.lock_state());
         state.jobs.push_back(Box::new(move || drop(sender.send(job()))));
-        if state.jobs.len() > state.idle_count {
+        if state.lacks_thread() {
             let _ = self.spawn_requests.send(Arc::downgrade(self));
         }
         drop(state);
@@ -81,6 +86,21 @@ impl ThreadPool {
     /// Call from a job.
     pub fn set_activity(&self, activity: Activity) {
         self.lock_state().activities.insert(gettid().as_raw() as u32, activity);
+    }
+
+    /// Repeats a failed attempt for as long as a job lacks a thread.
+    fn start_thread(self: &Arc<Self>) {
+        loop {
+            let pool = self.clone();
+            let Err(error) = thread::Builder::new().name("control".into()).spawn(move || pool.run_jobs()) else {
+                return;
+            };
+            if !self.lock_state().lacks_thread() {
+                return;
+            }
+            tracing::warn!(%error, "cannot start a control thread; a job waits");
+            thread::sleep(SPAWN_RETRY_DELAY);
+        }
     }
 
     fn run_jobs(&self) {

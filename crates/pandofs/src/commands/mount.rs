@@ -13,7 +13,7 @@ use pandofs_client::{Client, Credentials, HARD_CALL_TIMEOUT, Inode};
 use pandofs_cluster_config::ClusterDirectory;
 use pandofs_dev::{MountProcess, UsageError, remove_stale_mount};
 use pandofs_fuse::{MountFlags, serve_mount};
-use pandofs_runtime_host::{Identity, follow_revocations, run_with_router};
+use pandofs_runtime_host::{Identity, ReservedThreads, follow_revocations, run_with_router};
 use pandofs_transport::{Role, SiteId};
 
 use crate::arguments::ClusterArgument;
@@ -137,6 +137,7 @@ impl MountCommand {
         };
         let identity = Identity::Client { site, is_root_trusted };
         run_with_router(cluster, identity, async |router| {
+            let _threads = ReservedThreads::start().context("cannot start a thread")?;
             follow_revocations(router.runtime.clone(), router.network.clone(), cluster, identity);
             let client = Client::new(router, site, Credentials::ROOT);
             client.get_attributes(Inode::ROOT).await.with_context(|| format!("cannot reach the site {}", self.site))?;

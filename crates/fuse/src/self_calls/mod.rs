@@ -23,7 +23,8 @@ use std::time::Duration;
 
 use fuser::{Errno, InitFlags};
 use futures_util::FutureExt;
-use nix::unistd::{SysconfVar, Whence, lseek, sysconf};
+use nix::fcntl::AtFlags;
+use nix::unistd::{SysconfVar, Whence, fchownat, lseek, sysconf};
 use pandofs_runtime::{HashMap, SharedRuntime};
 use pandofs_vfs::{ControlCall, InodeLock, Kernel, KernelCall, KernelFeatures, NoControlDescriptor};
 use tokio::sync::{oneshot, watch};
@@ -140,7 +141,7 @@ impl SelfCalls {
         self.directory.pool.find_activity(thread_id)
     }
 
-    /// Serves the `lseek` of a control descriptor, for which the kernel has taken the inode lock.
+    /// Serves the `lseek` or `chown` of a control descriptor, for which the kernel has taken the inode lock.
     pub fn deliver_inode_lock(&self, node: NodeId, reply: Responder) {
         let (lock, request) = (Rc::new(WithheldReply(Some(reply))), self.lock_requests.borrow_mut().remove(&node));
         for sender in request.into_iter().flat_map(|request| request.senders) {
@@ -203,8 +204,12 @@ impl Kernel for SelfCalls {
         let request = requests.entry(node).or_insert_with(|| {
             self.lock_request_count.update(|count| count + 1);
             let (offset, requests) = (self.lock_request_count.get(), self.lock_requests.clone());
-            let seek = move |file: BorrowedFd| Ok(lseek(file, offset as i64, Whence::SeekData));
-            self.runtime.spawn(self.start_call(node, Access::Handle, seek).map(move |_| {
+            let lock = move |file: BorrowedFd| match lseek(file, offset as i64, Whence::SeekData) {
+                // The mode allows only `O_PATH`. Any user may ask for a change of no owner, which takes the lock too.
+                Err(nix::Error::EBADF) => fchownat(file, "", None, None, AtFlags::AT_EMPTY_PATH),
+                result => result.map(drop),
+            };
+            self.runtime.spawn(self.start_call(node, Access::Attributes, move |file| Ok(lock(file))).map(move |_| {
                 let mut requests = requests.borrow_mut();
                 if requests.get(&node).is_some_and(|request| request.offset == offset) {
                     requests.remove(&node);

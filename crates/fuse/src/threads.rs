@@ -44,3 +44,12 @@ pub(crate) fn find_session_id(thread_id: u32) -> Option<u32> {
     let session = getsid(Some((thread_id != 0).then(|| Pid::from_raw(thread_id as i32))?)).ok()?;
     Some(session.as_raw() as u32).filter(|&id| id != 0)
 }
+
+/// It omits that of the first process, which adopts orphans and starts unrelated services.
+pub(crate) fn list_ancestor_sessions(thread_id: u32) -> Vec<u32> {
+    let read_parent_id = |id: &u32| {
+        let parent_id = list_fields(&read_process_file(&id.to_string(), "status"), "PPid:").next()?.parse().ok();
+        parent_id.filter(|&parent_id| parent_id > 1)
+    };
+    std::iter::successors(read_parent_id(&thread_id), read_parent_id).filter_map(find_session_id).collect()
+}

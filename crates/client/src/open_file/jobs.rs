@@ -6,7 +6,20 @@ use super::state::Job;
 use super::{OpenFiles, SessionLookup};
 use crate::{Client, ThreadId};
 
+/// Bounds the memory of `OpenFiles::ancestor_jobs`.
+const MAX_THREAD_COUNT: usize = 256;
+
 pub(super) type Jobs = BTreeSet<Job>;
+
+/// Returns the sessions of the ancestors of a thread.
+pub type AncestorLookup = Box<dyn Fn(ThreadId) -> Vec<u32>>;
+
+/// The jobs whose edits a lock can guard, if `holders` have used its handle and `uid` has opened that.
+///
+/// A mapping passes to a new session by `fork`. Only the mappings of root also pass to other users in that way.
+pub(super) fn list_guarded_jobs(holders: Jobs, uid: u32) -> Jobs {
+    holders.into_iter().chain([Job::Mapper(uid), Job::Mapper(0)]).collect()
+}
 
 impl OpenFiles {
     pub(super) fn find_job(&self, thread: ThreadId, uid: u32) -> Job {
@@ -18,6 +31,30 @@ impl Client {
     /// Makes each session a job of its own. All other threads of a user are one job. Call it before any open.
     pub fn set_job_lookup(&self, find_session: SessionLookup) {
         self.shared.open_files.find_job_session.get_or_init(|| find_session);
+    }
+
+    /// Makes the locks of a job also guard the changes of the sessions that it starts. Call it before any open.
+    pub fn set_ancestor_lookup(&self, list_ancestor_sessions: AncestorLookup) {
+        self.shared.open_files.list_ancestor_sessions.get_or_init(|| list_ancestor_sessions);
+    }
+
+    /// Adds the job of this client to the held and the lost locks of its ancestors.
+    pub(super) fn inherit_locks(&self) {
+        let table = &self.shared.open_files;
+        let (mut handles, mut lost_locks) = (table.locking_handles.borrow_mut(), table.lost_locks.borrow_mut());
+        let has_locks = !handles.is_empty() || !lost_locks.is_empty();
+        let Some(list_sessions) = table.list_ancestor_sessions.get().filter(|_| has_locks) else { return };
+        let (job, mut ancestor_jobs) = (self.find_job(), table.ancestor_jobs.borrow_mut());
+        if ancestor_jobs.len() >= MAX_THREAD_COUNT {
+            ancestor_jobs.clear();
+        }
+        let all_jobs = handles.values_mut().map(|handle| &mut handle.jobs).chain(lost_locks.values_mut());
+        for jobs in all_jobs.filter(|jobs| !jobs.contains(&job)) {
+            let list_ancestors = || list_sessions(self.thread).into_iter().map(Job::Session).collect();
+            if !ancestor_jobs.entry((self.thread.0, job)).or_insert_with(list_ancestors).is_disjoint(jobs) {
+                jobs.insert(job);
+            }
+        }
     }
 
     pub(super) fn find_job(&self) -> Job {

@@ -12,7 +12,7 @@ use pandofs_protocol::Call;
 
 use super::buffer::{Activity, Buffer};
 use super::jobs::Jobs;
-use super::state::{EditBatch, HandleId, Linkage};
+use super::state::{EditBatch, HandleId, Job, Linkage};
 use crate::error::expect_reply;
 use crate::{Client, Error, FileKind, Inode};
 
@@ -82,7 +82,7 @@ impl Buffer {
     pub fn list_uninformed_jobs(&self) -> Jobs {
         let state = self.lock_state();
         let batches = state.iter_batches().filter(|batch| state.is_savable() && !batch.uninformed_handles.is_empty());
-        batches.flat_map(|batch| &batch.jobs).copied().collect()
+        batches.flat_map(|batch| &batch.jobs).copied().filter(Job::is_caller).collect()
     }
 
     pub fn record_dropped_edits(&self, jobs: Jobs, error: Error) {
@@ -147,6 +147,7 @@ impl Client {
 
     /// Call before each change. It fails while the job has the handle of a lost lock, and once after an unreported drop.
     pub(crate) fn check_job(&self) -> Result<(), Error> {
+        self.inherit_locks();
         let (table, drop_result) = (&self.shared.open_files, self.report_dropped_edits());
         if !table.lost_locks.borrow().is_empty() {
             table.check_locks_not_lost(&[self.find_job()].into())?;

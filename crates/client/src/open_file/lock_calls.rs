@@ -13,6 +13,7 @@ use pandofs_protocol::{Call, FileReference, LockHolder, LockOutcome, LockRegistr
 
 use super::acquisition::Caller;
 use super::buffer::{Activity, Buffer};
+use super::jobs::list_guarded_jobs;
 use super::lock_set::LockSet;
 use super::lock_table::LockGroup;
 use super::state::{HandleId, TRUSTED_LEASE};
@@ -89,20 +90,10 @@ impl Buffer {
         is_exclusive: bool,
     ) -> Result<(), Error> {
         let group = self.get_locks();
-        let is_self_granted = group.has_unstored_locks();
-        let list_jobs = || &self.lock_state().handles.list_jobs(handle) | &[client.find_job()].into();
-        // The write order collects all stores. That saves a second collection if they are all required.
-        let mut requires_all_stores = !is_self_granted;
-        if is_self_granted && is_exclusive {
-            let (jobs, buffers) = (list_jobs(), group.list_buffers());
-            requires_all_stores = client.partition_mappings(&jobs, &buffers).1.is_empty();
-            if !requires_all_stores {
-                client.collect_job_stores(&jobs, &buffers).await;
-            }
-        }
+        // Without a commit, nothing becomes visible that could depend on the stores under a shared lock of this client.
+        let requires_stores = is_exclusive || !group.has_unstored_locks();
+        let collects_stores = || requires_stores || !client.list_savable_buffers().is_empty();
         let last_number = self.shared.counter.allocate_number();
-        // Without a commit, nothing becomes visible that could depend on the stores of other jobs.
-        let collects_stores = || requires_all_stores || !client.list_savable_buffers().is_empty();
         let had_edits = self.lock_state().is_dirty();
         let is_writer =
             is_exclusive || self.lock_state().iter_batches().any(|batch| batch.uninformed_handles.contains(&handle));
@@ -118,7 +109,9 @@ impl Buffer {
             group.fence_buffers();
         }
         if is_exclusive && !result.is_err_and(Error::is_outage) && !client.list_savable_buffers().is_empty() {
-            let jobs = list_jobs();
+            let holders = &self.lock_state().handles.list_jobs(handle) | &[client.find_job()].into();
+            let mut jobs = list_guarded_jobs(holders, client.credentials.uid);
+            jobs.extend(self.get_table().locking_handles.borrow().get(&handle).iter().flat_map(|each| &each.jobs));
             let save = async || self.save_or_reject_guarded_edits(client, &jobs, last_number).await;
             result = result.and(self.repeat_through_outage(save).await);
         }

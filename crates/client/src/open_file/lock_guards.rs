@@ -17,7 +17,7 @@ use super::acquisition::Caller;
 use super::buffer::{Activity, Buffer};
 use super::jobs::Jobs;
 use super::lock_table::LockGroup;
-use super::state::{HandleId, TRUSTED_LEASE};
+use super::state::{HandleId, Job, TRUSTED_LEASE};
 use crate::error::expect_reply;
 use crate::rpc::connection::{ATTEMPT_TIMEOUT, PendingCall};
 use crate::{Client, Error, NamespaceError};
@@ -25,7 +25,7 @@ use crate::{Client, Error, NamespaceError};
 /// A handle through which locks were taken.
 pub(super) struct LockingHandle {
     pub buffer: Weak<Buffer>,
-    /// Those that have used the handle.
+    /// See [`list_guarded_jobs`](super::jobs::list_guarded_jobs).
     pub jobs: Jobs,
     /// The release of its locks can outlast the handle.
     pub is_released: bool,
@@ -41,8 +41,10 @@ impl OpenFiles {
     pub(super) fn record_lost_locks(&self, handles: impl IntoIterator<Item = HandleId>) {
         let mut jobs = Jobs::new();
         for id in handles {
-            let Some(handle) = self.locking_handles.borrow_mut().remove(&id) else { continue };
+            let Some(mut handle) = self.locking_handles.borrow_mut().remove(&id) else { continue };
             jobs.extend(&handle.jobs);
+            // The present mappings are marked below. Later ones stay usable.
+            handle.jobs.retain(|job| !matches!(job, Job::Mapper(_)));
             if !handle.is_released && self.lost_locks.borrow_mut().insert(id, handle.jobs).is_none() {
                 // The writes of other threads would bypass `Client::check_job`.
                 self.counter.pause_other_threads();
@@ -269,7 +271,8 @@ impl Buffer {
     /// `jobs` have lost a lock, which can have guarded their edits of this file.
     fn mark_unguarded_edits(self: &Rc<Self>, jobs: &Jobs) {
         self.lock_state().mark_unguarded_edits(jobs);
-        if self.may_have_stores() && !self.lock_state().handles.list_mapping_jobs().is_disjoint(jobs) {
+        let is_mapped = self.lock_state().handles.add_unguarded_mappers(jobs);
+        if is_mapped && self.may_have_stores() {
             let (buffer, activity) = (self.clone(), self.start_activity(Activity::UnguardedStores));
             self.client.get_runtime().spawn(async move {
                 let _guards = (activity, buffer.lock_inodes().await, buffer.suspend_and_drop_pages().await);

@@ -14,6 +14,7 @@ use tokio::sync::oneshot;
 
 use super::acquisition::Caller;
 use super::buffer::{Activity, Buffer};
+use super::jobs::{Jobs, list_guarded_jobs};
 use super::lock_guards::LockingHandle;
 use super::lock_table::LockGroup;
 use super::state::{HandleId, Mover};
@@ -169,9 +170,10 @@ impl File {
             // The locks can have been lost since the task has ended.
             self.buffer.check_not_fenced()?;
             self.buffer.get_locks().assign_to_handle(self.id, lock);
-            let jobs = self.buffer.lock_state().handles.list_jobs(self.id);
-            let handle = LockingHandle { buffer: Rc::downgrade(&self.buffer), jobs, is_released: false };
-            self.buffer.get_table().locking_handles.borrow_mut().insert(self.id, handle);
+            let jobs =
+                list_guarded_jobs(self.buffer.lock_state().handles.list_jobs(self.id), self.client.credentials.uid);
+            let handle = LockingHandle { buffer: Rc::downgrade(&self.buffer), jobs: Jobs::new(), is_released: false };
+            self.buffer.get_table().locking_handles.borrow_mut().entry(self.id).or_insert(handle).jobs.extend(jobs);
             let _ = acknowledgement.send(());
         }
         result

@@ -46,11 +46,11 @@ impl OrderScope {
         let mut unrelated = std::mem::take(files);
         while matches!(self, Self::Sessions(_)) {
             let count = files.len();
-            files.extend(unrelated.extract_if(.., |file| self.overlaps(&get_buffer(file).order_scope.borrow())));
+            files.extend(unrelated.extract_if(.., |file| self.overlaps(&get_buffer(file).get_order_scope())));
             if files.len() == count {
                 return;
             }
-            files[count..].iter().for_each(|file| self.add_scope(&get_buffer(file).order_scope.borrow()));
+            files[count..].iter().for_each(|file| self.add_scope(&get_buffer(file).get_order_scope()));
         }
         files.append(&mut unrelated);
     }
@@ -64,6 +64,12 @@ impl OpenFiles {
 }
 
 impl Buffer {
+    /// Any session can have made the stores to a mapping.
+    pub fn get_order_scope(&self) -> OrderScope {
+        let has_stores = self.lock_state().iter_batches().any(|batch| batch.has_stores);
+        if has_stores { OrderScope::All } else { self.order_scope.borrow().clone() }
+    }
+
     pub fn record_user_thread(&self, thread: ThreadId) {
         self.order_scope.borrow_mut().add_scope(&self.get_table().find_order_scope(thread));
     }

@@ -14,7 +14,7 @@ use tokio::sync::{Notify, oneshot};
 
 use super::buffer::Buffer;
 use super::conflict_copies::UnsavedCopy;
-use super::jobs::Jobs;
+use super::jobs::{AncestorLookup, Jobs};
 use super::lock_guards::LockingHandle;
 use super::session::Session;
 use super::shared_file::EditCounter;
@@ -70,6 +70,9 @@ pub(crate) struct OpenFiles {
     pub(super) is_same_process: OnceCell<ProcessComparison>,
     pub(super) find_session: OnceCell<SessionLookup>,
     pub(super) find_job_session: OnceCell<SessionLookup>,
+    pub(super) list_ancestor_sessions: OnceCell<AncestorLookup>,
+    /// Its recent results, by the thread and its job.
+    pub(super) ancestor_jobs: RefCell<BTreeMap<(u32, Job), Jobs>>,
     pub(super) description: RefCell<String>,
     pub(super) sessions: RefCell<BTreeMap<ShardId, Rc<Session>>>,
 }
@@ -100,6 +103,8 @@ impl OpenFiles {
             unreported_drops: RefCell::default(),
             unsaved_copies: RefCell::default(),
             find_job_session: OnceCell::new(),
+            list_ancestor_sessions: OnceCell::new(),
+            ancestor_jobs: RefCell::default(),
             uses_page_caches: Cell::new(false),
             is_same_process: OnceCell::new(),
             find_session: OnceCell::new(),

@@ -15,7 +15,6 @@ use pandofs_protocol::Disposition;
 use pandofs_protocol::limits::MAX_GROUP_COMMIT_COUNT;
 
 use super::buffer::{Activity, ActivityGuard, Buffer};
-use super::jobs::Jobs;
 use super::kept_edits::NamedInode;
 use super::state::Level;
 use crate::{Client, Error, ThreadId};
@@ -344,7 +343,7 @@ impl Client {
         let mut files = self.list_dirty_files();
         let scope = match barrier.get_target() {
             _ if barrier.covers_all_sessions => return files,
-            Some(target) => target.order_scope.borrow().clone(),
+            Some(target) => target.get_order_scope(),
             None => self.shared.open_files.find_order_scope(self.thread),
         };
         scope.retain_related(&mut files, |file| &file.buffer);
@@ -392,25 +391,6 @@ impl Client {
                 buffer.wait_until(|| !buffer.has_activity(is_edit)).await;
             }
         }
-    }
-
-    /// Splits the buffers whose pages can become dirty into `locked_buffers` and the mappings of `jobs`, and the others.
-    pub(super) fn partition_mappings(
-        &self,
-        jobs: &Jobs,
-        locked_buffers: &[Rc<Buffer>],
-    ) -> (Vec<Rc<Buffer>>, Vec<Rc<Buffer>>) {
-        self.list_mapped_buffers().into_iter().partition(|buffer| {
-            locked_buffers.iter().any(|locked| locked.id == buffer.id)
-                || !buffer.lock_state().handles.list_mapping_jobs().is_disjoint(jobs)
-        })
-    }
-
-    /// Turns the stores to `locked_buffers`, and to the mappings of `jobs`, into edits.
-    pub(super) async fn collect_job_stores(&self, jobs: &Jobs, locked_buffers: &[Rc<Buffer>]) {
-        self.wait_for_blocked_stores().await;
-        let (mapped, _) = self.partition_mappings(jobs, locked_buffers);
-        join_all(mapped.iter().map(|buffer| buffer.collect_earlier_stores(false))).await;
     }
 
     /// A write to a file without mappings could follow a store that this call misses. So those wait until the result is dropped.

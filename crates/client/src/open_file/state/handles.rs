@@ -21,6 +21,15 @@ pub(crate) enum Job {
     Session(u32),
     /// All threads of this user whose session is unknown.
     User(u32),
+    /// Any process that has a mapping of a handle of this user. A store to a cached page sends no request that could name it.
+    Mapper(u32),
+}
+
+impl Job {
+    /// Whether a call can name it. The others only relate edits to the locks that can guard them.
+    pub fn is_caller(&self) -> bool {
+        matches!(self, Self::Session(_) | Self::User(_))
+    }
 }
 
 /// What an edit through a handle does to the version that the file shows.
@@ -121,6 +130,8 @@ pub(crate) struct Handles {
     outdated_mappings: Vec<HandleId>,
     /// The target of the last move.
     moved_to: Option<VersionId>,
+    /// The jobs that have lost a lock while they could have a mapping of a present handle.
+    unguarded_mappers: BTreeSet<Job>,
 }
 
 impl Handles {
@@ -146,6 +157,9 @@ impl Handles {
     pub fn remove_handle(&mut self, id: HandleId) {
         self.handles.remove(&id);
         self.outdated_mappings.retain(|other| *other != id);
+        if !self.has_mappable_handle() {
+            self.unguarded_mappers.clear();
+        }
     }
 
     pub fn handle_event(&mut self, id: HandleId, event: HandleEvent) {
@@ -296,7 +310,16 @@ impl Handles {
 
     /// The jobs that can have stored to a mapping.
     pub fn list_mapping_jobs(&self) -> BTreeSet<Job> {
-        self.handles.values().filter(|handle| handle.is_mappable).flat_map(|handle| &handle.jobs).copied().collect()
+        let handles = self.handles.values().filter(|handle| handle.is_mappable);
+        let jobs = handles.flat_map(|handle| handle.jobs.iter().copied().chain([Job::Mapper(handle.uid)]));
+        jobs.chain(self.unguarded_mappers.iter().copied()).collect()
+    }
+
+    /// `jobs` have lost a lock. Returns whether they can store to a mapping.
+    pub fn add_unguarded_mappers(&mut self, jobs: &BTreeSet<Job>) -> bool {
+        let is_mapped = !self.list_mapping_jobs().is_disjoint(jobs);
+        self.unguarded_mappers.extend(jobs.iter().filter(|job| is_mapped && job.is_caller()));
+        is_mapped
     }
 
     pub fn is_empty(&self) -> bool {

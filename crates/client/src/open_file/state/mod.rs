@@ -298,7 +298,10 @@ impl FileState {
     /// `jobs` have lost a lock.
     pub fn mark_unguarded_edits(&mut self, jobs: &BTreeSet<Job>) {
         for batch in self.sent_edits.iter_mut().chain(&mut self.new_edits) {
-            batch.is_unguarded |= !batch.jobs.is_disjoint(jobs);
+            if !batch.jobs.is_disjoint(jobs) {
+                batch.is_unguarded = true;
+                batch.jobs.extend(jobs.iter().filter(|job| batch.has_stores && job.is_caller()));
+            }
         }
     }
 

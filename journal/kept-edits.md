@@ -25,4 +25,4 @@ unless its caller has been killed. An overwrite whose `close` call has failed [b
 ## What remains
 
 A dropped edit fails one change of its job, not all: no later event could end the failures, and a login would stay unusable. So a
-script that ignores that error goes on. Kept edits are in memory, and end with the mount's process.
+script that ignores that error goes on. Kept edits are in memory, and end if the mount's process is [killed](bugs/open-files/ending-mount-drops-kept-edits.md).

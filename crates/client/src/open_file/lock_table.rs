@@ -35,6 +35,8 @@ pub(super) struct LockGroup {
     pub registration_end: Cell<Duration>,
     /// The files to which the buffers have moved during `registration`, oldest first.
     successors: RefCell<Vec<Inode>>,
+    /// The locks for which calls wait, by their tickets.
+    pub waiters: RefCell<BTreeMap<u64, FileLock>>,
     /// Held during a change.
     pub change_lock: Mutex<()>,
     pub changed: Notify,
@@ -52,6 +54,11 @@ impl LockGroup {
 
     pub fn get_held_locks(&self) -> LockSet {
         self.held.borrow().clone()
+    }
+
+    /// Whether another owner of this client has a lock that excludes `lock`.
+    pub fn has_conflict(&self, lock: &FileLock) -> bool {
+        self.held.borrow().find_conflict(lock).is_some()
     }
 
     pub fn set_held_locks(&self, locks: LockSet) {

@@ -9,7 +9,7 @@
 use std::rc::Rc;
 
 use futures_util::FutureExt;
-use pandofs_protocol::{Call, FileReference, FileReport, LockWait};
+use pandofs_protocol::{Call, FileReference};
 use tokio::sync::oneshot;
 
 use super::acquisition::Caller;
@@ -17,27 +17,11 @@ use super::buffer::{Activity, Buffer};
 use super::jobs::{Jobs, list_guarded_jobs};
 use super::lock_guards::LockingHandle;
 use super::lock_table::LockGroup;
+use super::lock_waits::LockWaiter;
 use super::state::{HandleId, Mover};
 use super::{File, Level};
 use crate::error::expect_reply;
-use crate::{Error, FileLock, Inode, LockOwner, LockRange, NamespaceError};
-
-/// Removes a [`LockWait`] from the leader's queue when it is dropped.
-struct QueuedWait<'a> {
-    buffer: &'a Buffer,
-    ticket: u64,
-    inode: Option<Inode>,
-}
-
-impl Drop for QueuedWait<'_> {
-    fn drop(&mut self) {
-        if let Some(inode) = self.inode {
-            self.buffer
-                .get_session()
-                .send_report(&self.buffer.client, FileReport::Cancel { inode, ticket: self.ticket });
-        }
-    }
-}
+use crate::{Error, FileLock, LockOwner, LockRange, NamespaceError};
 
 impl File {
     /// `F_GETLK`: a lock that would make [`Self::try_lock`] fail. Its `pid` is 0 if another client holds it.
@@ -86,10 +70,19 @@ impl File {
 
     /// The first step of a blocking call. Returns `false` if [`Self::wait_for_lock`] must follow.
     pub async fn take_free_lock(&self, lock: FileLock) -> Result<bool, Error> {
+        if self.is_queued_behind_waiter(u64::MAX, &lock) {
+            return Ok(false);
+        }
         match self.attempt_lock(&self.get_caller(), lock).await {
             Err(Error::Locked | Error::Unavailable { .. }) => Ok(false),
             result => result,
         }
+    }
+
+    /// The leader reserves a range only against other clients. An owner that changes its lock does not queue.
+    fn is_queued_behind_waiter(&self, ticket: u64, lock: &FileLock) -> bool {
+        let group = self.buffer.get_locks();
+        group.has_earlier_waiter(ticket, lock) && !group.get_held_locks().has_owner(lock.owner)
     }
 
     /// Like [`Self::try_lock`], but waits for other owners and for a quorum. The leader serves the waiters of all clients in
@@ -97,8 +90,10 @@ impl File {
     pub async fn wait_for_lock(&self, lock: FileLock) -> Result<(), Error> {
         let (caller, runtime, retry_delay) =
             (self.get_caller(), self.client.get_runtime(), self.client.get_timeouts().retry_delay);
-        let mut wait =
-            QueuedWait { buffer: &self.buffer, ticket: self.buffer.get_table().allocate_ticket(), inode: None };
+        let mut waiter = LockWaiter::new(self, lock);
+        if self.is_queued_behind_waiter(waiter.ticket, &lock) {
+            waiter.wait_for_turn().await;
+        }
         loop {
             match self.attempt_lock(&caller, lock).await {
                 Ok(true) => return Ok(()),
@@ -110,29 +105,7 @@ impl File {
                 Err(Error::Unavailable { .. }) => runtime.sleep(retry_delay).await,
                 Err(error) => return Err(error),
             }
-            loop {
-                let group = self.buffer.get_locks();
-                if group.get_held_locks().find_conflict(&lock).is_some() {
-                    // The buffer can join another group meanwhile.
-                    let _ = runtime.run_with_timeout(retry_delay, group.changed.notified()).await;
-                    continue;
-                }
-                if self.buffer.lock_state().access.may_grant_locks() {
-                    break;
-                }
-                let (file, holder) = (self.get_lock_reference(), group.get_registration().map(|each| each.holder));
-                wait.inode = Some(file.inode);
-                let reply = self
-                    .client
-                    .send_call(Call::WaitForLock(LockWait { file, ticket: wait.ticket, holder, lock }))
-                    .await;
-                match reply.and_then(|reply| expect_reply!(reply, ConflictingLock)) {
-                    Ok(Some(_)) => {}
-                    Ok(None) => break,
-                    // The next attempt reports an error that lasts.
-                    Err(_) => break runtime.sleep(retry_delay).await,
-                }
-            }
+            waiter.wait_for_turn().await;
         }
     }
 
@@ -275,7 +248,7 @@ impl File {
     }
 
     /// Names the inode under which the locks of this client are stored, if it has any.
-    fn get_lock_reference(&self) -> FileReference {
+    pub(super) fn get_lock_reference(&self) -> FileReference {
         let file = self.buffer.get_reference();
         FileReference {
             inode: self.buffer.get_locks().get_registration().map_or(file.inode, |each| each.inode),

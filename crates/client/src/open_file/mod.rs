@@ -31,6 +31,7 @@ mod lock_calls;
 mod lock_guards;
 mod lock_set;
 mod lock_table;
+mod lock_waits;
 mod locks;
 mod open;
 mod order_scope;

@@ -88,15 +88,15 @@ pub(super) struct FileState {
     queue: VecDeque<Waiter>,
     /// The arrivals of the reads that have had to wait. They end before anyone gets the level `Map` again.
     readers: BTreeSet<Sequence>,
-    /// Until this time, a call can be waiting for locks, so that no new holder may grant them itself.
-    lock_demand_end: Option<Duration>,
+    /// Until its time, a call of each client can be waiting for locks, so that no other new holder may grant them itself.
+    lock_demands: Vec<(Option<HolderId>, Duration)>,
     is_changing_row: bool,
 }
 
 impl FileState {
     pub fn new(inode: Inode) -> Self {
         let (queue, readers) = Default::default();
-        Self { inode, holding: None, queue, readers, lock_demand_end: None, is_changing_row: false }
+        Self { inode, holding: None, queue, readers, lock_demands: Vec::new(), is_changing_row: false }
     }
 
     /// Assumes the most that an earlier leader can have granted.
@@ -110,7 +110,7 @@ impl FileState {
     }
 
     pub fn is_unused(&self) -> bool {
-        let has_calls = !self.queue.is_empty() || !self.readers.is_empty() || self.lock_demand_end.is_some();
+        let has_calls = !self.queue.is_empty() || !self.readers.is_empty() || !self.lock_demands.is_empty();
         self.holding.is_none() && !has_calls && !self.is_changing_row
     }
 
@@ -214,12 +214,15 @@ impl FileState {
         self.signal_calls(context);
     }
 
-    fn has_lock_demand(&self, now: Duration) -> bool {
-        self.lock_demand_end.is_some_and(|end| now < end)
+    fn has_other_lock_demand(&self, holder: HolderId, now: Duration) -> bool {
+        self.lock_demands.iter().any(|&(other, end)| other != Some(holder) && now < end)
     }
 
     fn restrict_locks(&self, candidate: Candidate, now: Duration) -> Candidate {
-        Candidate { may_grant_locks: candidate.may_grant_locks && !self.has_lock_demand(now), ..candidate }
+        Candidate {
+            may_grant_locks: candidate.may_grant_locks && !self.has_other_lock_demand(candidate.holder, now),
+            ..candidate
+        }
     }
 
     pub fn cancel_waiter(&mut self, holder: HolderId, ticket: u64, context: &mut Context) {
@@ -311,7 +314,8 @@ impl FileState {
     ) -> Decision {
         let is_delegated = self.get_row().is_some_and(|row| row.excludes_locks(holder));
         if is_delegated || is_waiter {
-            self.lock_demand_end = Some(context.now + context.timeouts.get_waiter_lifetime());
+            self.lock_demands.retain(|&(other, _)| other != holder);
+            self.lock_demands.push((holder, context.now + context.timeouts.get_waiter_lifetime()));
         }
         if is_delegated { self.remove_holder(sessions, context) } else { Decision::Proceed }
     }
@@ -347,7 +351,7 @@ impl FileState {
     ) -> Option<RowChange> {
         let now = context.now;
         self.remove_waiters(context, |waiter| waiter.expires_at <= now);
-        self.lock_demand_end.take_if(|end| *end <= now);
+        self.lock_demands.retain(|&(_, end)| now < end);
         let holding = self.holding.as_mut().filter(|holding| holding.is_idle() || !is_watched)?;
         let lease_end = holding.recall_delegation(self.inode, sessions, context);
         let abandoned_at = sessions.get_heard_time(holding.row.holder) + context.timeouts.abandoned_delegation;
@@ -365,7 +369,8 @@ impl FileState {
     pub fn find_blocking_holder(&self, sessions: &Sessions, now: Duration) -> Option<BlockingHolder> {
         let Holding { row: DelegationRow { holder, .. }, return_recall, .. } = *self.holding.as_ref()?;
         let writer_count = self.queue.iter().filter(|waiter| now < waiter.expires_at).count() as u32;
-        let waiter_count = Some(writer_count + u32::from(self.has_lock_demand(now))).filter(|&count| count > 0)?;
+        let waiter_count =
+            Some(writer_count + u32::from(self.has_other_lock_demand(holder, now))).filter(|&count| count > 0)?;
         let (description, blocked_time) = (sessions.get_description(holder), now - return_recall?.1);
         Some(BlockingHolder { inode: self.inode, holder, description, blocked_time, waiter_count })
     }

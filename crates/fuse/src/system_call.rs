@@ -11,6 +11,7 @@ use crate::context::MountState;
 use crate::convert::to_open_options;
 use crate::self_calls::ReadCall;
 use crate::system_call_numbers::CallKind;
+use crate::threads::is_exiting;
 
 /// The kernel shows the arguments only once the thread sleeps.
 const MAX_ATTEMPT_COUNT: usize = 1000;
@@ -92,8 +93,9 @@ impl SystemCall {
         self.kind == CallKind::Rename || !cfg!(target_arch = "x86_64")
     }
 
-    pub fn is_close(&self) -> bool {
-        self.kind == CallKind::Close
+    /// `thread_id` must be waiting for the reply to a flush. Neither an exit nor `dup2` returns its error.
+    pub async fn may_be_close(mount: &MountState, thread_id: u32) -> bool {
+        Self::read(mount, thread_id).await.map_or_else(|| !is_exiting(thread_id), |call| call.kind == CallKind::Close)
     }
 
     pub fn is_ftruncate(&self) -> bool {

@@ -35,6 +35,12 @@ pub(crate) fn read_process_id(thread_id: u32) -> Option<u32> {
     list_fields(&read_process_file(&thread_id.to_string(), "status"), "Tgid:").next()?.parse().ok()
 }
 
+/// A thread gives up its memory before it closes its files. `false` for one in another PID namespace.
+pub(crate) fn is_exiting(thread_id: u32) -> bool {
+    let status = read_process_file(&thread_id.to_string(), "status");
+    !status.is_empty() && list_fields(&status, "VmSize:").next().is_none()
+}
+
 pub(crate) fn is_own_thread(thread_id: u32) -> bool {
     Path::new(&format!("/proc/self/task/{thread_id}")).exists()
 }

@@ -47,7 +47,7 @@ impl File {
     }
 
     /// Call if the error of [`Self::close_descriptor`] is the result of a `close` call of the program. If that was the last use of
-    /// the file, edits that would replace saved bytes after an outage become a conflict copy.
+    /// the handle, its edits that would replace saved bytes after an outage become a conflict copy.
     pub fn record_close_error(&self) {
         self.record_event(HandleEvent::ReportedCloseError);
     }

@@ -70,7 +70,9 @@ impl Buffer {
     /// Returns `false`, without effect, if no handle would remain usable. No commit may be running.
     pub fn try_discard_and_save_copy(self: &Rc<Self>) -> bool {
         self.shared.counter.pause_other_threads();
-        let is_separable = self.get_locks().is_idle() && !self.has_activity(|activity| activity == Activity::Edit);
+        let is_separable = self.get_locks().is_idle()
+            && !self.may_have_stores()
+            && !self.has_activity(|activity| matches!(activity, Activity::Edit | Activity::Fill(_)));
         let batch = is_separable.then(|| self.lock_state().fence_editing_handles()).flatten();
         let copy = batch.map(|batch| self.detach_edits(&batch));
         let is_discarded = copy.is_some();

@@ -64,12 +64,12 @@ impl Buffer {
         }
     }
 
-    /// Whether the edits of the last handle `id` would replace saved bytes after an outage, although its `close` has told the
+    /// Whether the edits, all by the handle `id`, would replace saved bytes after an outage, although its `close` has told the
     /// program that they are not saved. Others can rely on those bytes by then.
     pub fn has_failed_overwrite(&self, id: HandleId) -> bool {
         let state = self.lock_state();
         let is_reported = |batch: &EditBatch| !batch.has_stores && batch.uninformed_handles.iter().eq([&id]);
-        let is_failed = state.handles.has_only_failed_handle(id)
+        let is_failed = state.handles.has_failed_close(id)
             && state.is_savable()
             && state.iter_batches().all(is_reported)
             && state.find_error_since(0).is_some_and(Error::is_transient);

@@ -277,16 +277,15 @@ impl Handles {
             .is_some_and(|handle| handle.is_last_edit_unlocked && !handle.is_outdated() && !handle.is_fenced)
     }
 
-    /// Whether `id` is the only handle, and its program has had an error from its last `close`.
-    pub fn has_only_failed_handle(&self, id: HandleId) -> bool {
-        self.handles.iter().all(|(&other, handle)| other == id && handle.has_failed_close)
+    /// Whether the program of `id` has had an error from its last `close`.
+    pub fn has_failed_close(&self, id: HandleId) -> bool {
+        self.handles.get(&id).is_some_and(|handle| handle.has_failed_close)
     }
 
-    /// Fences `ids` if another handle exists, none of them can read, and no handle can have stores. Returns whether it has.
+    /// Fences `ids` if another handle exists, and none of them can read. Returns whether it has.
     pub fn try_fence_handles(&mut self, ids: &BTreeSet<HandleId>) -> bool {
         let is_possible = self.handles.keys().any(|id| !ids.contains(id))
-            && self.handles.iter().all(|(id, handle)| !ids.contains(id) || handle.access == AccessMask::WRITE)
-            && !self.has_mappable_handle();
+            && self.handles.iter().all(|(id, handle)| !ids.contains(id) || handle.access == AccessMask::WRITE);
         self.handles.iter_mut().for_each(|(id, handle)| handle.is_fenced |= is_possible && ids.contains(id));
         is_possible
     }

@@ -27,7 +27,6 @@ Any `stat` evicts a silent holder, and so took the locks that it had granted its
 
 ## What remains
 
-- A change can still take effect after the loss if its mount stops for 7 s between that check and the socket, if a node holds the
-  request for that long and stays the leader, or if the host's monotonic clock stops.
+- Nodes of protocol 5 [refuse a change that arrives late](bugs/locks/late-change-outlives-lock.md). Earlier ones accept it after a stop of 7 s.
 - An orphan that has left the session by `setsid`, and never uses the locked handle, is [another job](bugs/locks/new-session-outlives-lost-lock.md).
 - The unrelated processes of the session fail too, until the handle is closed.

@@ -70,7 +70,11 @@ impl Client {
         let (runtime, network, layout) = (router.runtime.clone(), router.network.clone(), router.layout.clone());
         let connection = Connection::new(router, site);
         let shared = Shared {
-            open_files: Rc::new(OpenFiles::new(connection.file_clock.clone(), runtime.get_wall_time())),
+            open_files: Rc::new(OpenFiles::new(
+                connection.file_clock.clone(),
+                runtime.get_wall_time(),
+                runtime.get_monotonic_time(),
+            )),
             connection,
             chunks: ChunkClient::new(runtime, network, layout, site, options),
             version_changes: VersionChanges::default(),

@@ -13,6 +13,7 @@ use pandofs_protocol::{
     Call, Create, Error, FilesetCall, FilesetId, HandleRenewal, Inode, ListDirectory, PROTOCOL_VERSION, Redirect,
     Rename, Reply, Request, Response, SetLocks, is_directory_inode,
 };
+use pandofs_runtime::codec::decode_shared;
 use pandofs_store::{Interrupt, Store, StoreError};
 use pandofs_transport::{Role, Service, ShardId, ShardRequest, register_shard_service_with_polls};
 
@@ -103,7 +104,13 @@ impl NamespaceService {
     }
 
     async fn serve_request(self: Rc<Self>, request: ShardRequest<Request>) -> Result<Response, StoreError> {
-        let ShardRequest { caller, shard, body } = request;
+        let (ShardRequest { caller, shard, mut body }, mut validity) = (request, None);
+        if let Call::Timed { validity: times, call } = &body.call {
+            let Some(call) = decode_shared(call).ok().filter(Call::is_mutation) else {
+                return Ok(Response::Error(Error::InvalidArgument));
+            };
+            (validity, body.call) = (Some(*times), call);
+        }
         if let Err(error) = self.validate_request(caller.role, shard, &body) {
             return Ok(Response::Error(error));
         }
@@ -136,7 +143,8 @@ impl NamespaceService {
             (Some(request_id), cache) => {
                 self.store.shards.accept_receipts(shard, body.receipts.as_deref().unwrap_or_default())?;
                 self.prefer_reachable_links(shard, &user, &body.call).await?;
-                let response = self.serve_mutation(shard, &user, request_id, &body.call, cache.as_ref()).await;
+                let response =
+                    self.serve_mutation(shard, &user, request_id, &body.call, cache.as_ref(), validity).await;
                 if let Ok(Response::Reply(reply) | Response::Leased(Ok(reply), _)) = &response {
                     self.end_lock_waits(shard, body.holder, &body.call, reply);
                     self.wait_for_refreshes(shard, body.holder, reply).await?;

@@ -163,6 +163,8 @@ pub enum Call {
     ReplaceEntry(Box<crate::ReplaceEntry>),
     /// `Done`. Like `RenewHandles`, and lists the holder's writable handles on the shard. From protocol 5 on.
     RenewWriters(HandleRenewal, Vec<crate::WritableHandle>),
+    /// The reply of the encoded mutation `call`, which takes effect only within `validity`. From protocol 5 on.
+    Timed { validity: crate::Validity, call: Bytes },
 }
 
 /// `open(O_CREAT)`, `mknod` and `symlink`.
@@ -402,6 +404,8 @@ impl Call {
             Self::ReadFiles { inodes } => {
                 inodes.first().map_or(ShardId::TOPOLOGY, |inode| shards.get_home_shard(*inode))
             }
+            // A node unwraps it first.
+            Self::Timed { .. } => ShardId::TOPOLOGY,
             Self::Snapshot(call) => call.get_shard(shards),
             Self::Fileset(call) => call.get_shard(shards),
             Self::Restore(restore) => shards.get_home_shard(restore.expected.inode),

@@ -98,6 +98,9 @@ pub enum Error {
     NotWriter,
     #[error("another command has changed the writer of the fileset")]
     WriterChanged,
+    /// The client confirms its locks and repeats the call, so applications do not see this.
+    #[error("the call is not valid at the node's wall time of {node_time} ns")]
+    OutsideValidity { node_time: u64 },
 }
 
 impl Error {
@@ -117,7 +120,7 @@ impl Error {
             Self::OutdatedChunks { .. } | Self::AlreadyRevived | Self::InodeReused => libc::EIO,
             Self::SiteRefused | Self::Immutable | Self::NotWriter => libc::EROFS,
             Self::RequestExpired => libc::ETIMEDOUT,
-            Self::LocksLost | Self::FlushPending => libc::EIO,
+            Self::LocksLost | Self::FlushPending | Self::OutsideValidity { .. } => libc::EIO,
             Self::FileChanged | Self::WriterChanged => libc::EBUSY,
             Self::TooManyLocks => libc::ENOLCK,
             Self::TooManyLinks => libc::EMLINK,

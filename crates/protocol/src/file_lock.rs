@@ -100,6 +100,22 @@ pub enum LockOutcome {
     Conflict(FileLock),
 }
 
+/// The wall times of a node, in nanoseconds since the Unix epoch, at which the locks that guard a change cannot have ended.
+///
+/// The client estimates the node's clock. A node that is behind that estimate is before `start`, so no safety rests on it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Validity {
+    pub start: u64,
+    pub end: u64,
+}
+
+impl Validity {
+    pub fn check_time(self, node_time: u64) -> Result<(), crate::Error> {
+        let is_valid = (self.start..self.end).contains(&node_time);
+        if is_valid { Ok(()) } else { Err(crate::Error::OutsideValidity { node_time }) }
+    }
+}
+
 /// Queues for `lock`. When it is the waiter's turn, the range is reserved for its [`SetLocks`] for a short time.
 ///
 /// It is a waiter's turn if `lock` conflicts neither with a stored lock nor with that of an earlier waiter whose turn it is.

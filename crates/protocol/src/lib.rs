@@ -44,7 +44,9 @@ pub use fallback::{
     FileState, HistoryPage, HistoryQuery, HistoryRecord, MAX_HISTORY_QUERY_LENGTH, PRESENT, PendingFile,
     PendingFilePage,
 };
-pub use file_lock::{FileLock, LockHolder, LockOutcome, LockOwner, LockRange, LockRegistration, LockWait, SetLocks};
+pub use file_lock::{
+    FileLock, LockHolder, LockOutcome, LockOwner, LockRange, LockRegistration, LockWait, SetLocks, Validity,
+};
 pub use fileset::{
     FilesetCall, FilesetUsage, HANDOVER_LEASE, MAX_POLICY_SETTING_COUNT, Policy, Quota, Usage, UsageReport,
 };

@@ -109,6 +109,7 @@ impl Call {
             | Self::GetPlacementStamps { .. }
             | Self::RenewHandles(_)
             | Self::RenewWriters(..)
+            | Self::Timed { .. }
             | Self::Peer { .. } => Vec::new(),
         };
         inodes.retain(|&inode| inode != Inode::ROOT);

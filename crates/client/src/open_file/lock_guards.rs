@@ -17,7 +17,8 @@ use super::acquisition::Caller;
 use super::buffer::{Activity, Buffer};
 use super::jobs::Jobs;
 use super::lock_table::LockGroup;
-use super::state::{HandleId, Job, TRUSTED_LEASE};
+use super::node_clock::NodeClock;
+use super::state::{AccessEvent, HandleId, Job, TRUSTED_LEASE};
 use crate::error::expect_reply;
 use crate::rpc::connection::{ATTEMPT_TIMEOUT, PendingCall};
 use crate::{Client, Error, NamespaceError};
@@ -52,6 +53,17 @@ impl OpenFiles {
         }
         if !jobs.is_empty() {
             self.list_all_buffers().iter().for_each(|buffer| buffer.mark_unguarded_edits(&jobs));
+        }
+    }
+
+    /// The clock of this host can have stopped, so all leases of locks need a confirmation.
+    fn correct_node_clock(&self, clock: NodeClock) {
+        self.node_clock.set(clock);
+        for buffer in self.list_all_buffers() {
+            buffer.get_locks().registration_end.take();
+            if buffer.has_granted_locks() {
+                buffer.handle_access_event(AccessEvent::DelegationDoubted);
+            }
         }
     }
 
@@ -147,24 +159,37 @@ impl<'a> LockGuard<'a> {
         }
     }
 
-    /// Makes no attempt after the end of a lease, also if this process is paused.
+    /// Makes no attempt after the end of a lease, also if this process is paused. The node refuses one that arrives too late.
     pub(crate) async fn send_call(&self, call: &mut PendingCall) -> Result<Reply, Error> {
-        let connection = &self.client.shared.connection;
-        let (mut lease_end, max_timeout) = (self.get_lease_end(), call.max_timeout);
+        let (connection, table) = (&self.client.shared.connection, &self.client.shared.open_files);
+        let max_timeout = call.max_timeout;
         let deadline = self.get_time() + self.client.get_call_timeout().min(max_timeout);
         let result = loop {
+            // Another call can correct the clock, which ends this lease too.
+            let (mut lease_end, node_clock) = (self.get_lease_end(), table.node_clock.get());
+            call.validity = (lease_end < Duration::MAX).then(Rc::default);
+            let validity = call.validity.clone();
             let attempts = async {
                 let mut send = pin!(connection.send_call(call));
                 poll_fn(|context| {
-                    if self.get_time() >= lease_end {
+                    let now = self.get_time();
+                    if now >= lease_end {
                         lease_end = self.get_lease_end();
                     }
-                    if self.get_time() < lease_end { send.as_mut().poll(context).map(Some) } else { Poll::Ready(None) }
+                    validity.iter().for_each(|validity| validity.set(node_clock.create_validity(now, lease_end)));
+                    if now < lease_end { send.as_mut().poll(context).map(Some) } else { Poll::Ready(None) }
                 })
                 .await
             };
-            if let Some(result) = attempts.await {
-                break result;
+            match attempts.await {
+                Some(Err(Error::Namespace(NamespaceError::OutsideValidity { node_time }))) => {
+                    table.correct_node_clock(NodeClock::new(node_time, self.get_time()));
+                    if self.get_time() >= deadline {
+                        break Err(call.create_timeout_error(connection.select_shard(call)));
+                    }
+                }
+                Some(result) => break result,
+                None => {}
             }
             match self.confirm_before(deadline).await {
                 Ok(()) => call.max_timeout = deadline.saturating_sub(self.get_time()).max(ATTEMPT_TIMEOUT),
@@ -174,7 +199,7 @@ impl<'a> LockGuard<'a> {
                 Err(error) => break Err(error),
             }
         };
-        call.max_timeout = max_timeout;
+        (call.max_timeout, call.validity) = (max_timeout, None);
         result
     }
 }

@@ -33,6 +33,7 @@ mod lock_set;
 mod lock_table;
 mod lock_waits;
 mod locks;
+mod node_clock;
 mod open;
 mod order_scope;
 mod outdated_handles;

@@ -16,6 +16,7 @@ use super::buffer::Buffer;
 use super::conflict_copies::UnsavedCopy;
 use super::jobs::{AncestorLookup, Jobs};
 use super::lock_guards::LockingHandle;
+use super::node_clock::NodeClock;
 use super::session::Session;
 use super::shared_file::EditCounter;
 use super::state::{HandleId, Job};
@@ -59,6 +60,7 @@ pub(crate) struct OpenFiles {
     pub(crate) is_in_truncation: Cell<bool>,
     /// Includes all handles that have locks.
     pub(super) locking_handles: RefCell<BTreeMap<HandleId, LockingHandle>>,
+    pub(super) node_clock: Cell<NodeClock>,
     /// The open handles whose locks are lost, with the jobs that have used them.
     pub(super) lost_locks: RefCell<BTreeMap<HandleId, Jobs>>,
     /// The error for each job that has not been told that its edits of a buffer were dropped.
@@ -79,7 +81,7 @@ pub(crate) struct OpenFiles {
 
 impl OpenFiles {
     /// The tickets of a restarted process must be higher than those of its predecessor, so they start at `wall_time`.
-    pub fn new(clock: Arc<FileClock>, wall_time: u64) -> Self {
+    pub fn new(clock: Arc<FileClock>, wall_time: u64, now: Duration) -> Self {
         Self {
             timeouts: Cell::default(),
             counter: Arc::new(EditCounter::new(clock)),
@@ -99,6 +101,7 @@ impl OpenFiles {
             commits_changed: Notify::new(),
             is_in_truncation: Cell::new(false),
             locking_handles: RefCell::default(),
+            node_clock: Cell::new(NodeClock::new(wall_time, now)),
             lost_locks: RefCell::default(),
             unreported_drops: RefCell::default(),
             unsaved_copies: RefCell::default(),

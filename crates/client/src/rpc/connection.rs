@@ -11,8 +11,9 @@ use std::time::Duration;
 
 use pandofs_protocol::cache::LeasedValue;
 use pandofs_protocol::{
-    Call, HandleTicket, HolderId, Redirect, Reply, Request, Response, ShardMap, is_directory_inode,
+    Call, HandleTicket, HolderId, Redirect, Reply, Request, Response, ShardMap, Validity, is_directory_inode,
 };
+use pandofs_runtime::codec::encode;
 use pandofs_runtime::{LocalBoxFuture, SharedRuntime, probe};
 use pandofs_transport::{
     DEFAULT_CALL_TIMEOUT, OutageDetector, REPLICA_COUNT, RouteError, Service, ShardId, ShardRouter, SiteId, Target,
@@ -57,6 +58,8 @@ pub(crate) struct PendingCall {
     pub has_expired: bool,
     /// Lowers the call timeout.
     pub max_timeout: Duration,
+    /// Set if locks guard the call. It can change between attempts.
+    pub validity: Option<Rc<Cell<Validity>>>,
 }
 
 impl PendingCall {
@@ -71,6 +74,7 @@ impl PendingCall {
             recalls_own_cache: false,
             has_expired: false,
             max_timeout: Duration::MAX,
+            validity: None,
         }
     }
 
@@ -331,6 +335,10 @@ impl Connection {
                         _ => return Err(error.into()),
                     }
                 }
+                Some(Response::Error(error @ NamespaceError::OutsideValidity { .. })) => {
+                    (call.slot, call.may_have_executed) = (None, false);
+                    return Err(error.into());
+                }
                 Some(Response::Error(error)) => return Err(error.into()),
                 Some(Response::Redirect(Redirect::SplitDirectory(directory))) => self.record_split(directory),
                 Some(Response::WithTokens(..) | Response::WithReceipt(..) | Response::WithTime(..)) => {
@@ -395,6 +403,12 @@ impl Connection {
         response
     }
 
+    fn create_timed_request(&self, call: &PendingCall) -> Option<Box<Request>> {
+        let validity = call.validity.as_ref().filter(|_| self.router.network.get_protocol_gate().is_open())?.get();
+        let timed_call = Call::Timed { validity, call: encode(&call.request.call) };
+        Some(Box::new(Request { call: timed_call, ..call.request.clone() }))
+    }
+
     /// Returns `None` if no leader has responded by `deadline`.
     async fn send_to_shard(
         &self,
@@ -418,7 +432,9 @@ impl Connection {
             // This future can be dropped while the attempt is in flight.
             let earlier_may_have_executed = call.may_have_executed;
             call.may_have_executed |= call.slot.is_some();
-            let result = self.router.call_once(self.site, shard, Service::Namespace, &call.request, timeout).await;
+            let timed_request = self.create_timed_request(call);
+            let request = timed_request.as_deref().unwrap_or(&call.request);
+            let result = self.router.call_once(self.site, shard, Service::Namespace, request, timeout).await;
             call.may_have_executed = earlier_may_have_executed;
             // This client has been paused, so that time tells nothing about the nodes.
             let paused_time = runtime.get_monotonic_time().saturating_sub(now + timeout);

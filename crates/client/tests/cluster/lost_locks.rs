@@ -1,8 +1,9 @@
 //! A job whose lock is lost changes no file until it has closed the locked handle.
 
+use std::pin::pin;
 use std::time::Duration;
 
-use futures_util::future::join;
+use futures_util::future::{Either, join, select};
 use pandofs_client::{
     Client, ConflictKind, Credentials, Error, File, HARD_CALL_TIMEOUT, Inode, NamespaceError, OpenOptions, ThreadId,
 };
@@ -108,4 +109,31 @@ fn a_marker_fails_once_after_an_unreported_drop() {
         assert_eq!(job.write_file(b"marker", b"").await.map(drop), LOCKS_LOST);
         job.write_file(b"marker", b"").await.unwrap();
     });
+}
+
+#[test]
+fn a_change_that_a_node_serves_after_the_loss_has_no_effect() {
+    for claims_mapping in [false, true] {
+        run_test(5, async |fixture| {
+            let (_process, job, _lock) = start_job(&fixture, claims_mapping).await;
+            let set_delay = |delay| {
+                let nodes = fixture.cluster.layout.list_nodes(AUSTIN);
+                nodes.for_each(|node| fixture.cluster.get_process(node).set_request_delay(delay))
+            };
+            set_delay(Duration::from_secs(30));
+            let takeover = async {
+                fixture.sleep(Duration::from_millis(100)).await;
+                fixture.cluster.simulation.block_link(Endpoint::Clients(AUSTIN), Endpoint::Any);
+                set_delay(Duration::ZERO);
+                let (successor, lock) = take_over_lock(&fixture).await;
+                fixture.sleep(Duration::from_secs(30)).await;
+                (successor, lock)
+            };
+            let removal = async { (job.remove_file(Inode::ROOT, b"data").await, std::future::pending::<()>().await) };
+            let Either::Left(((successor, _lock), _)) = select(pin!(takeover), pin!(removal)).await else {
+                unreachable!()
+            };
+            assert_eq!(successor.read_file(b"data").await.unwrap(), "0", "claims_mapping={claims_mapping}");
+        });
+    }
 }

@@ -38,7 +38,7 @@ impl NamespaceService {
                     FilesetCall::CancelHandover { fileset, started_at },
                 );
                 if let Ok(Response::Reply(_)) =
-                    self.serve_mutation(shard, &user, request_id, &Call::Fileset(call), None).await
+                    self.serve_mutation(shard, &user, request_id, &Call::Fileset(call), None, None).await
                 {
                     tracing::warn!(?fileset, "the command of a handover has stopped, so the previous writer remains");
                 }

@@ -34,7 +34,7 @@ use bytes::Bytes;
 use pandofs_crdt::{CallContext, Entry, FileRecord, FileTime, Inode, Location, Plan, PlanError, plan_call};
 use pandofs_protocol::cache::{CacheRequest, get_access_key, get_inode_key};
 use pandofs_protocol::{
-    Call, Create, Error, NameHash, Redirect, Rename, Reply, RequestId, Response, XattrMode, compose_inode,
+    Call, Create, Error, NameHash, Redirect, Rename, Reply, RequestId, Response, Validity, XattrMode, compose_inode,
     get_inode_origin, is_directory_inode,
 };
 use pandofs_runtime::codec::encode;
@@ -124,6 +124,7 @@ impl NamespaceService {
         request_id: RequestId,
         call: &Call,
         cache: Option<&CacheRequest>,
+        validity: Option<Validity>,
     ) -> Result<Response, StoreError> {
         let (writer, session) = match cache {
             Some(CacheRequest::Write { writer, session }) => (Some(writer), *session),
@@ -131,6 +132,8 @@ impl NamespaceService {
         };
         let has_only_local_headers = Cell::new(false);
         let run = |mutation: &mut Mutation| {
+            // The refusal is recorded as the reply, so no other attempt of this request takes effect.
+            validity.map_or(Ok(()), |validity| validity.check_time(self.store.router.runtime.get_wall_time()))?;
             let reply = mutation.run_call(call)?;
             mutation.name_author(writer, call, &reply);
             has_only_local_headers.set(mutation.headers.iter().all(|header| header.shard == shard));

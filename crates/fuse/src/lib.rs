@@ -18,6 +18,7 @@ mod credentials;
 mod directories;
 mod entries;
 mod errno;
+mod fatal_signals;
 mod filesets;
 mod filesystem;
 mod handles;

@@ -10,7 +10,7 @@
 use std::rc::Rc;
 use std::time::Duration;
 
-use futures_util::future::join_all;
+use futures_util::{StreamExt, stream};
 use pandofs_protocol::Disposition;
 use pandofs_protocol::limits::MAX_GROUP_COMMIT_COUNT;
 
@@ -24,6 +24,9 @@ const RETRY_DELAY_STEP: Duration = Duration::from_micros(500);
 
 /// The upload of a file with more unsaved bytes can take longer than a commit.
 const MAX_SHARED_COMMIT_BYTES: u64 = 256 << 10;
+
+/// Each takes a thread of a mount.
+const MAX_CONCURRENT_COLLECTIONS: usize = 64;
 
 /// What one call waits for.
 pub(crate) struct Barrier {
@@ -402,8 +405,10 @@ impl Client {
         let others = self.list_dirty_files().into_iter().filter(|file| !file.buffer.is_mappable());
         let pauses = others.map(|file| file.buffer.start_activity(Activity::Pause)).collect();
         let is_in_truncation = self.shared.open_files.is_in_truncation.get();
-        let collection =
-            async move { join_all(mapped.iter().map(|buffer| buffer.collect_earlier_stores(is_in_truncation))).await };
+        let collection = stream::iter(mapped)
+            .for_each_concurrent(MAX_CONCURRENT_COLLECTIONS, move |buffer| async move {
+                buffer.collect_earlier_stores(is_in_truncation).await
+            });
         self.run_detached(collection).await;
         pauses
     }

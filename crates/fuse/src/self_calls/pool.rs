@@ -15,6 +15,8 @@ use pandofs_runtime::HashMap;
 use tokio::sync::oneshot;
 
 const IDLE_TIMEOUT: Duration = Duration::from_secs(10);
+/// About 16,000 threads reach the default `vm.max_map_count`, which aborts the process.
+const MAX_THREAD_COUNT: usize = 4096;
 const SPAWN_RETRY_DELAY: Duration = Duration::from_millis(500);
 
 type Job = Box<dyn FnOnce() + Send>;
@@ -37,11 +39,11 @@ struct State {
 
 impl State {
     fn lacks_thread(&self) -> bool {
-        self.jobs.len() > self.idle_count
+        self.jobs.len() > self.idle_count && self.activities.len() < MAX_THREAD_COUNT
     }
 }
 
-/// A job can wait for any time, so none waits for a thread.
+/// A job can wait for any time, so none waits for a thread below `MAX_THREAD_COUNT`.
 pub(super) struct ThreadPool {
     state: Mutex<State>,
     job_queued: Condvar,
@@ -90,14 +92,11 @@ impl ThreadPool {
 
     /// Repeats a failed attempt for as long as a job lacks a thread.
     fn start_thread(self: &Arc<Self>) {
-        loop {
+        while self.lock_state().lacks_thread() {
             let pool = self.clone();
             let Err(error) = thread::Builder::new().name("control".into()).spawn(move || pool.run_jobs()) else {
                 return;
             };
-            if !self.lock_state().lacks_thread() {
-                return;
-            }
             tracing::warn!(%error, "cannot start a control thread; a job waits");
             thread::sleep(SPAWN_RETRY_DELAY);
         }

@@ -72,6 +72,11 @@ pub fn remove_conflict_suffix(name: &[u8]) -> Option<&[u8]> {
     Some(&name[..index]).filter(|rest| !matches!(*rest, b"" | b"." | b".."))
 }
 
+/// Like [`remove_conflict_suffix`], if the suffix names `inode`.
+pub fn remove_own_conflict_suffix(name: &[u8], inode: Inode) -> Option<&[u8]> {
+    remove_conflict_suffix(name).filter(|_| list_suffix_inodes(name).any(|other| other == inode))
+}
+
 /// Whether [`format_conflict_name`] can have cut a name to get the generated `name`.
 pub(crate) fn may_be_shortened(name: &[u8]) -> bool {
     name.len() + 3 >= MAX_NAME_LENGTH

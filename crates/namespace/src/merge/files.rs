@@ -23,7 +23,7 @@ use super::exposure::{FileRelocations, OperationContexts};
 use super::file_drafts::Drafts;
 use super::inherited_access::merge_inherited_access;
 use super::message::{DecodedCut, HeaderDeltas, Outbox};
-use super::move_log::append_moves;
+use super::move_log::{append_moves, describe_conflict_copy};
 use crate::application::NodeState;
 use crate::file::{RangeSource, RowSource, load_partial_record};
 use crate::lineage::Lineage;
@@ -319,6 +319,7 @@ impl Output {
         if has_move {
             self.discarded_moves.extend(record.list_discarded_moves(inode));
         }
+        self.discarded_moves.extend(describe_conflict_copy(&operations[0]));
         record.attributes.prune_removed_xattrs(self.xattr_horizon);
         let copies = write_file(inode, summary, &record, &mut self.totals, &mut |write| self.writes.push(write));
         self.changed_copies.extend(copies);

@@ -38,6 +38,7 @@ pub struct Client {
     pub(crate) handle_ticket: Option<HandleTicket>,
     pub(crate) thread: ThreadId,
     pub(crate) recalls_own_changes: bool,
+    pub(crate) accepts_committed_attributes: bool,
 }
 
 pub(crate) struct Shared {
@@ -93,6 +94,7 @@ impl Client {
             handle_ticket: None,
             thread: ThreadId::UNKNOWN,
             recalls_own_changes: false,
+            accepts_committed_attributes: false,
         }
     }
 
@@ -109,6 +111,11 @@ impl Client {
     /// A clone whose changes are passed to the [recall handler](Self::enable_cache), like those of other clients.
     pub fn with_own_recalls(&self) -> Self {
         Self { recalls_own_changes: true, ..self.clone() }
+    }
+
+    /// A clone that waits for no other client when it reads attributes. Those can then omit stores to mappings, and have no lease.
+    pub fn with_committed_attributes(&self) -> Self {
+        Self { accepts_committed_attributes: true, ..self.clone() }
     }
 
     /// Sets how long the calls of all clones wait for a quorum at their site. With [`crate::HARD_CALL_TIMEOUT`], they wait

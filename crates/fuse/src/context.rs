@@ -1,6 +1,7 @@
 //! The state of a mount on the client's event loop.
 
 use std::cell::RefCell;
+use std::collections::BTreeSet;
 use std::rc::Rc;
 
 use bytes::Bytes;
@@ -14,11 +15,11 @@ use crate::directories::OpenDirectory;
 use crate::handles::HandleTable;
 use crate::interrupt::Interrupts;
 use crate::kernel_cache::{KernelCache, RequestGuard};
+use crate::kernel_stacks::KernelStacks;
 use crate::last_attributes::LastAttributes;
 use crate::lookup::{LastLookups, Lookup};
 use crate::mount::MountFlags;
 use crate::nodes::{NodeId, NodeTable};
-use crate::permission_checks::KernelStacks;
 use crate::polling::Polling;
 use crate::process_files::{MAX_READER_THREAD_COUNT, ProcessFileReader};
 use crate::revalidation::Denials;
@@ -47,6 +48,8 @@ pub(crate) struct MountState {
     pub polling: Polling,
     pub snapshots: SnapshotState,
     pub splices: Splices,
+    /// The threads of a squashed root that wait for a reply.
+    pub squashed_threads: RefCell<BTreeSet<u32>>,
     pub working_directories: WorkingDirectories,
     pub system_call_reader: ProcessFileReader,
     pub recent_credentials: RecentCredentials,
@@ -89,6 +92,7 @@ impl MountState {
             polling: Polling::default(),
             snapshots: SnapshotState::default(),
             splices,
+            squashed_threads: RefCell::default(),
             working_directories,
             system_call_reader: ProcessFileReader::new(MAX_READER_THREAD_COUNT, SYSTEM_CALL_TIMEOUT),
             recent_credentials: RecentCredentials::default(),

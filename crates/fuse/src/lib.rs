@@ -25,6 +25,7 @@ mod handles;
 mod inode_numbers;
 mod interrupt;
 mod kernel_cache;
+mod kernel_stacks;
 mod kernel_version;
 mod last_attributes;
 mod lookup;

@@ -136,10 +136,13 @@ impl Context {
         self.previous_lookup.as_ref().filter(|lookup| lookup.parent == parent && lookup.name == name)
     }
 
-    async fn may_be_in_rename(&self, parent: NodeId) -> bool {
+    /// The kernel uses a FIFO or a socket without any request that could fail for an alias, so for those it must be certain.
+    async fn is_in_rename(&self, parent: NodeId, kind: FileKind) -> bool {
+        let needs_certainty = matches!(kind, FileKind::Fifo | FileKind::Socket);
         match SystemCall::read(&self.mount, self.thread_id).await {
+            Some(call) if needs_certainty => call.is_rename(),
             Some(call) => call.may_be_rename(),
-            None => !self.mount.is_unlocked(parent).await,
+            None => !needs_certainty && !self.mount.is_unlocked(parent).await,
         }
     }
 
@@ -147,12 +150,10 @@ impl Context {
     async fn needs_alias(&self, parent: NodeId, kind: FileKind) -> bool {
         let Some(mut lookup) = self.mount.last_lookups.take_lookup(self.thread_id) else { return false };
         // Neither working directories nor watches follow an alias, so only a `rename` gets one.
-        if lookup.has_moved && !Box::pin(self.may_be_in_rename(parent)).await {
+        if lookup.has_moved && !Box::pin(self.is_in_rename(parent, kind)).await {
             (lookup.has_moved, lookup.source) = (false, None);
         }
-        // The kernel uses a FIFO or a socket without any request that could fail for an alias.
-        let can_have_alias = !matches!(kind, FileKind::Fifo | FileKind::Socket);
-        let needs_alias = lookup.has_moved && can_have_alias || lookup.is_repetition && kind == FileKind::Directory;
+        let needs_alias = lookup.has_moved || lookup.is_repetition && kind == FileKind::Directory;
         self.mount.last_lookups.record_lookup(lookup);
         needs_alias
     }
@@ -198,7 +199,11 @@ impl Context {
             self.mount.last_attributes.find_attributes(node).filter(|last| last.inode == directory)
         };
         let look_up = async |parent, name: &[u8]| {
-            self.read_as_caller(async |client| client.lookup_component(parent, name, find_earlier).await).await
+            // The kernel can hold the lock of `parent`, so only the `stat` that follows waits for another mount.
+            self.read_as_caller(async |client| {
+                client.with_committed_attributes().lookup_component(parent, name, find_earlier).await
+            })
+            .await
         };
         let (thread_id, result) = (self.thread_id, look_up(parent, &name).await);
         let stale_name = self.mount.last_lookups.take_stale_name(thread_id, parent, &name);

@@ -89,8 +89,12 @@ impl SystemCall {
         }
     }
 
+    pub fn is_rename(&self) -> bool {
+        self.kind == CallKind::Rename
+    }
+
     pub fn may_be_rename(&self) -> bool {
-        self.kind == CallKind::Rename || !cfg!(target_arch = "x86_64")
+        self.is_rename() || !cfg!(target_arch = "x86_64")
     }
 
     /// `thread_id` must be waiting for the reply to a flush. Neither an exit nor `dup2` returns its error.

@@ -155,7 +155,9 @@ impl NamespaceService {
             }
             (None, _) => Err(StoreError::InvalidRequest),
         };
-        if let Ok(Response::Reply(reply) | Response::Leased(Ok(reply), _)) = &response {
+        if let Ok(Response::Reply(reply) | Response::Leased(Ok(reply), _)) = &response
+            && !matches!(body.call, Call::GetCommittedAttributes { .. })
+        {
             let result = self.wait_for_merge_refreshes(shard, body.holder, reply).await;
             result.map_err(|error| if body.call.is_mutation() { StoreError::OutcomeUnknown } else { error })?;
         }

@@ -165,6 +165,9 @@ pub enum Call {
     RenewWriters(HandleRenewal, Vec<crate::WritableHandle>),
     /// The reply of the encoded mutation `call`, which takes effect only within `validity`. From protocol 5 on.
     Timed { validity: crate::Validity, call: Bytes },
+    /// `Attributes`, of a file that is no directory. Unlike `GetAttributes`, it waits for no other client, and so can omit the
+    /// stores to their mappings. From protocol 5 on.
+    GetCommittedAttributes { inode: Inode },
 }
 
 /// `open(O_CREAT)`, `mknod` and `symlink`.
@@ -334,6 +337,7 @@ impl Call {
                 | Self::LeaseNames { .. }
                 | Self::LeasePartition { .. }
                 | Self::GetAttributes { .. }
+                | Self::GetCommittedAttributes { .. }
                 | Self::CheckAccess { .. }
                 | Self::Open { .. }
                 | Self::Acquire(_)
@@ -423,6 +427,7 @@ impl Call {
             | Self::RenewWriters(HandleRenewal { shard, .. }, _)
             | Self::LeasePartition { shard, .. } => *shard,
             Self::GetAttributes { inode, .. }
+            | Self::GetCommittedAttributes { inode }
             | Self::CheckAccess { inode, .. }
             | Self::Open { inode, .. }
             | Self::LocateFile { inode, .. }

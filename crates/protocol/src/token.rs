@@ -54,6 +54,7 @@ impl Call {
             | Self::UnlinkUnchanged { parent: inode, .. }
             | Self::RemoveDirectory { parent: inode, .. }
             | Self::GetAttributes { inode, .. }
+            | Self::GetCommittedAttributes { inode }
             | Self::CheckAccess { inode, .. }
             | Self::Open { inode, .. }
             | Self::LocateFile { inode, .. }

@@ -70,7 +70,7 @@ pub trait Kernel {
     /// The runnable threads of the processes that have `node` open. It can take tens of milliseconds.
     fn list_runnable_openers(&self, node: NodeId) -> KernelCall<Vec<u32>>;
 
-    /// The processor time that each of `threads` has had, or `None` if it is not runnable.
+    /// The processor time that each of `threads` has had, or `None` if it is not runnable, or known to hold no page for a read.
     fn read_run_times(&self, threads: Vec<u32>) -> KernelCall<Vec<Option<Duration>>>;
 
     /// Precedes a change of mode or owner, after which an unprivileged mount may be unable to open the descriptor.

@@ -31,6 +31,7 @@ impl Cache {
             Call::GetAttributes { inode, combine_partitions } => {
                 Reply::Attributes(self.find_attributes(inode).filter(|found| !(found.is_split && combine_partitions))?)
             }
+            Call::GetCommittedAttributes { inode } => Reply::Attributes(self.find_attributes(inode)?),
             Call::CheckAccess { inode, mask } => {
                 let (ownership, kind) = self.find_ownership(inode)?;
                 self.check_access(user, ownership, kind, mask).map(|()| Reply::Done)?

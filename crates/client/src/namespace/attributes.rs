@@ -3,7 +3,7 @@
 //! Attributes that reach the application include this client's uncommitted writes, and are never older than its commits.
 
 use bytes::Bytes;
-use pandofs_protocol::{Call, Reply};
+use pandofs_protocol::{Call, Reply, is_directory_inode};
 
 use crate::error::expect_reply;
 use crate::open_file::version_changes::ChangeCount;
@@ -31,10 +31,18 @@ impl Client {
     pub(crate) async fn fetch_attributes(&self, inode: Inode, combine_partitions: bool) -> Result<Attributes, Error> {
         loop {
             let change_count = self.shared.version_changes.get_count();
-            let reply = self.send_call(Call::GetAttributes { inode, combine_partitions }).await?;
+            let reply = self.send_call(self.create_attribute_call(inode, combine_partitions)).await?;
             if let Some(attributes) = self.observe_attributes(expect_reply!(reply, Attributes)?, change_count) {
                 return Ok(attributes);
             }
+        }
+    }
+
+    pub(crate) fn create_attribute_call(&self, inode: Inode, combine_partitions: bool) -> Call {
+        let is_supported = || !is_directory_inode(inode) && self.get_router().network.get_protocol_gate().is_open();
+        match self.accepts_committed_attributes && is_supported() {
+            true => Call::GetCommittedAttributes { inode },
+            false => Call::GetAttributes { inode, combine_partitions },
         }
     }
 

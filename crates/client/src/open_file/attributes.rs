@@ -18,9 +18,19 @@ use crate::{
 impl File {
     /// The current attributes. Later reads see the version that they describe.
     pub async fn get_attributes(&self) -> Result<Attributes, Error> {
+        self.fetch_attributes(self.get_caller()).await
+    }
+
+    /// Like [`Self::get_attributes`] by [`Client::with_committed_attributes`].
+    pub async fn get_committed_attributes(&self) -> Result<Attributes, Error> {
+        let Caller { client, mask } = self.get_caller();
+        self.fetch_attributes(Caller { client: client.with_committed_attributes(), mask }).await
+    }
+
+    async fn fetch_attributes(&self, caller: Caller) -> Result<Attributes, Error> {
         // A released handle keeps the buffer on no version.
         let mover = (self.is_released.get() || self.buffer.lock_state().handles.has_reader()).then_some(Mover::Reader);
-        self.buffer.update_attributes(&self.get_caller(), mover).await?;
+        self.buffer.update_attributes(&caller, mover).await?;
         Ok(self.get_known_attributes())
     }
 
@@ -97,7 +107,7 @@ impl Buffer {
         let client = &caller.client;
         self.commit_sibling_edits(client).await?;
         let (inode, change_count) = (self.get_inode(), self.base_change_count.get());
-        let current = match client.send_call(Call::GetAttributes { inode, combine_partitions: false }).await {
+        let current = match client.send_call(client.create_attribute_call(inode, false)).await {
             // The record is purged, but the file can continue in another inode.
             Err(error) if error.is_not_found() => {
                 Attributes { link_count: 0, ctime: Default::default(), ..self.lock_state().get_base() }

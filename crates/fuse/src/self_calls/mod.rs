@@ -267,7 +267,7 @@ impl Kernel for SelfCalls {
     }
 
     fn read_run_times(&self, threads: Vec<u32>) -> KernelCall<Vec<Option<Duration>>> {
-        Box::pin(self.directory.pool.start_job(move || threads.into_iter().map(run_times::read_run_time).collect()))
+        Box::pin(self.directory.pool.start_job(move || threads.into_iter().map(run_times::read_reader_run_time).collect()))
     }
 
     fn prepare_permission_change(&self, node: NodeId) -> KernelCall<()> {

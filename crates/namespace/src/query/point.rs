@@ -37,7 +37,7 @@ impl PointReader<'_, '_> {
             Call::Lookup { parent, name } => {
                 Reply::Entry(self.look_up_entry(user, Location::new(*parent, name.clone()))?)
             }
-            Call::GetAttributes { inode, .. } => {
+            Call::GetAttributes { inode, .. } | Call::GetCommittedAttributes { inode } => {
                 Reply::Attributes(self.read_attributes(*inode)?.ok_or(Error::StaleInode)?)
             }
             Call::CheckAccess { inode, mask } => {

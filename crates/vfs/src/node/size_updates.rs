@@ -196,7 +196,7 @@ impl Node {
     }
 
     /// Returns the known attributes, once the kernel has their size.
-    pub(super) async fn confirm_attributes(&self, file: &File) -> Result<Attributes, Error> {
+    pub async fn confirm_attributes(&self, file: &File) -> Result<Attributes, Error> {
         // A new mtime or size makes the caller's thread invalidate the pages.
         drop(self.exclude_page_calls().await);
         loop {

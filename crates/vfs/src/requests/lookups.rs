@@ -72,7 +72,11 @@ impl Vfs {
                 node.expire_attributes();
                 return Ok(found);
             }
-            let followed = node.prepare_attribute_reply(file).await;
+            let followed = async {
+                file.get_committed_attributes().await?;
+                node.confirm_attributes(file).await
+            };
+            let followed = followed.await;
             if file.is_joinable() && !node.is_retired() && file.get_known_attributes().inode == found.inode {
                 return followed;
             }

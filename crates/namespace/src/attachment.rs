@@ -57,6 +57,16 @@ impl AttachmentData for FileData {
         })
     }
 
+    /// A read starts again with each new version, and so would never get the pages of a file that changes in each round trip.
+    fn announce_attachment(&self, source: SiteId, id: u64, descriptor: &Bytes) {
+        let inode = Inode(id);
+        if self.state.file_leaders.has_reader(self.state.shards.get_home_shard(inode), inode)
+            && let Ok(manifest) = Manifest::decode(Bytes::copy_from_slice(descriptor))
+        {
+            self.chunks.start_page_fetch(manifest, source);
+        }
+    }
+
     fn identify_operation(&self, payload: &[u8]) -> Option<Subject> {
         let operation = peek_operation(payload)?;
         // A pin moves a version to the record of its conflict copy.

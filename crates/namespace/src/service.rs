@@ -80,6 +80,7 @@ impl NamespaceService {
             token_secret: OnceCell::new(),
         });
         router.runtime.spawn(service.clone().sweep_file_leaders());
+        router.runtime.spawn(service.clone().announce_late_holders());
         router.runtime.spawn(service.clone().cancel_abandoned_handovers());
         router.runtime.spawn(service.clone().pin_stable_cycles());
         router.runtime.spawn(crate::collection::retirements::expire_retirements(service.store.clone()));

@@ -18,6 +18,7 @@ use tokio::sync::Notify;
 
 use super::lock_queue::LockQueues;
 use super::machine::{Actions, Decision, Event, Machine, Signal, Wait};
+use super::probes::LateHolders;
 use super::row::{KEY_PREFIX, decode_key};
 use super::{Candidate, DelegationRow};
 use crate::application::NodeState;
@@ -51,6 +52,7 @@ pub(crate) struct FileLeader {
     signals: RefCell<BTreeMap<Signal, Weak<Notify>>>,
     runtime: SharedRuntime,
     pauses: Rc<Pauses>,
+    late_holders: Rc<LateHolders>,
     /// A monotonic time, and the result of [`Self::get_time`] at it.
     clock: Cell<(Duration, Duration)>,
 }
@@ -127,8 +129,20 @@ impl FileLeader {
     async fn wait_for_machine(&self, find_wait: impl Fn(&Machine, Duration) -> Option<Wait>) -> Result<(), StoreError> {
         loop {
             let Some(wait) = find_wait(&self.get_machine(), self.get_time()) else { return Ok(()) };
-            self.wait_for_signal(wait, wait.deadline).await?;
+            let probe_time = if let Signal::Served(holder) = wait.signal { self.report_silence(holder) } else { None };
+            self.wait_for_signal(wait, probe_time.unwrap_or(wait.deadline)).await?;
         }
+    }
+
+    /// Has `holder` probed on all shards if it is late. Otherwise it returns the time at which it will be.
+    fn report_silence(&self, holder: HolderId) -> Option<Duration> {
+        let probe_time = self.get_machine().find_probe_time(holder)?;
+        if self.get_time() < probe_time {
+            return Some(probe_time);
+        }
+        self.handle_event(Event::Probe(holder));
+        self.late_holders.insert_holder(holder);
+        None
     }
 
     fn end_term(&self) {
@@ -139,13 +153,14 @@ impl FileLeader {
 
 pub(crate) struct FileLeaders {
     timeouts: LeaderTimeouts,
+    pub(super) late_holders: Rc<LateHolders>,
     /// Indexed by shard.
     leaders: Vec<RefCell<Option<Rc<FileLeader>>>>,
 }
 
 impl FileLeaders {
     pub fn new(shard_count: usize, timeouts: LeaderTimeouts) -> Self {
-        Self { timeouts, leaders: vec![RefCell::default(); shard_count] }
+        Self { timeouts, late_holders: Rc::default(), leaders: vec![RefCell::default(); shard_count] }
     }
 
     pub(super) fn get_timeouts(&self) -> LeaderTimeouts {
@@ -159,6 +174,11 @@ impl FileLeaders {
     /// Whether a mount of this site can have unsaved edits of the file `inode`, whose home is `shard`.
     pub fn is_edited(&self, shard: ShardId, inode: Inode) -> bool {
         self.get_leader(shard).ok().is_none_or(|leader| leader.get_machine().is_edited(inode))
+    }
+
+    /// Whether a mount of this site has the file `inode`, whose home is `shard`, open for reading.
+    pub fn has_reader(&self, shard: ShardId, inode: Inode) -> bool {
+        self.get_leader(shard).is_ok_and(|leader| leader.get_machine().has_reader(inode))
     }
 
     /// For how long this leader of `shard` has not heard from `holder`.
@@ -229,6 +249,7 @@ impl NodeState {
             clock: Cell::new((runtime.get_monotonic_time(), Duration::ZERO)),
             runtime,
             pauses: self.pauses.clone(),
+            late_holders: self.file_leaders.late_holders.clone(),
         });
         self.file_leaders.leaders[shard.to_index()]
             .replace(Some(leader.clone()))

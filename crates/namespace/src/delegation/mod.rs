@@ -10,6 +10,7 @@ mod lock_queue;
 mod lock_waits;
 mod machine;
 mod polls;
+mod probes;
 mod readers;
 mod row;
 

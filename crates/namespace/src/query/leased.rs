@@ -26,9 +26,10 @@ impl LeaseReader<'_, '_> {
         match call {
             Call::Lookup { parent, name } => self.lease_names(*parent, std::slice::from_ref(name), true)?,
             Call::LeaseNames { parent, names, with_content } => self.lease_names(*parent, names, *with_content)?,
-            Call::GetAttributes { inode, .. } | Call::GetCommittedAttributes { inode } | Call::CheckAccess { inode, .. } | Call::Open { inode, .. } => {
-                self.lease_inode(*inode, true)?
-            }
+            Call::GetAttributes { inode, .. }
+            | Call::GetCommittedAttributes { inode }
+            | Call::CheckAccess { inode, .. }
+            | Call::Open { inode, .. } => self.lease_inode(*inode, true)?,
             Call::LeasePartition { directory, .. } => self.lease_directory(*directory, GrantPolicy::UnlessContended)?,
             _ => {}
         }

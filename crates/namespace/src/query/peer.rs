@@ -6,7 +6,7 @@ use bytes::Bytes;
 use futures_util::future::{join_all, try_join_all};
 use pandofs_crdt::Call::KeepParent;
 use pandofs_crdt::Location;
-use pandofs_protocol::{Call, Credentials, Inode, ListDirectory, Reply, Request, Response};
+use pandofs_protocol::{Call, Credentials, HolderId, Inode, ListDirectory, Reply, Request, Response};
 use pandofs_runtime::codec::{decode, encode};
 use pandofs_storage::{KeyRange, ScanLimit, TableSnapshot};
 use pandofs_store::{Row, SnapshotId, StoreError};
@@ -46,6 +46,8 @@ pub(crate) enum PeerRequest {
     KeepParent(Location),
     /// `Header`, combined from the snapshots of these members, which are then closed.
     TakeHeader(Vec<(Inode, SnapshotId)>),
+    /// `()`. From protocol 5 on.
+    ProbeHolders(Vec<HolderId>),
 }
 
 #[derive(Serialize, Deserialize)]
@@ -94,6 +96,7 @@ impl NamespaceService {
             PeerRequest::KeepParent(location) => {
                 encode_result(Box::pin(self.run_internal_call(shard, &KeepParent { location })).await.map(drop))
             }
+            PeerRequest::ProbeHolders(holders) => encode_result(self.probe_holders(shard, holders)),
             PeerRequest::TakeHeader(members) => encode_result(self.take_header(shard, &members)),
             PeerRequest::WaitForUnionScans => encode_result(self.wait_for_union_scans(shard).await),
         }

@@ -121,6 +121,9 @@ pub trait AttachmentData {
         is_deleted: bool,
     ) -> LocalBoxFuture<'static, Result<(), FetchError>>;
 
+    /// An unmerged version of the subject `id` has arrived from `source`, and its fetch waits for that of an earlier one.
+    fn announce_attachment(&self, _source: SiteId, _id: u64, _descriptor: &Bytes) {}
+
     /// The subject of the attachment of an operation. Without one, the attachment is needed whatever follows.
     fn identify_operation(&self, _payload: &[u8]) -> Option<Subject> {
         None

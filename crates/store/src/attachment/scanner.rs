@@ -140,6 +140,8 @@ impl Fetcher {
             let subject = identify_subject(&*self.data, item, self.imported);
             if let Some(key) = queue.add_item(item.timestamp, subject, attachment.clone()) {
                 start_fetch(key);
+            } else if let Some(subject) = subject.filter(|_| item.timestamp > merged) {
+                self.data.announce_attachment(self.origin, subject.id, &attachment.descriptor);
             }
         }
     }

@@ -72,6 +72,8 @@ pub(super) enum Event {
         received: Sequence,
     },
     Served(HolderId, Sequence),
+    /// The holder is late with an answer to the leader of some shard.
+    Probe(HolderId),
     /// A grant starts or renews a watch.
     Watch(WatchRequest),
     /// The watched buffer reads through a page cache.
@@ -187,6 +189,7 @@ impl Machine {
                     self.update_file(recall.inode, |file, _| file.record_served(sequence, context));
                 }
             }
+            Event::Probe(holder) => self.sessions.probe_holder(holder, context),
             Event::Watch(request) => self.watches.insert_watch(request, &mut self.sessions, context),
             Event::ReaderFound(request) => self.watches.record_reader(request.inode, (request.holder, request.buffer)),
             Event::WatchDuringChange(request) => {
@@ -347,6 +350,10 @@ impl Machine {
         !self.watches.is_empty()
     }
 
+    pub fn has_reader(&self, inode: Inode) -> bool {
+        self.watches.has_reader(inode)
+    }
+
     pub fn list_watched_inodes(&self, lock: LockId) -> Vec<Inode> {
         self.watches.list_inodes(lock)
     }
@@ -392,6 +399,11 @@ impl Machine {
             let deadline = self.sessions.get_service_deadline(holder, sequence, self.timeouts.watcher)?;
             (now < deadline).then_some(Wait { signal: Signal::Served(holder), deadline })
         })
+    }
+
+    /// When the other shards should probe `holder`, for which a call waits. A running watcher is heard more often.
+    pub fn find_probe_time(&self, holder: HolderId) -> Option<Duration> {
+        self.sessions.find_probe_time(holder, self.timeouts.watcher / 3)
     }
 
     /// Like [`Self::find_watcher_wait`], but a running watcher gets no more time than a stopped one. It is for transactions,

@@ -24,8 +24,9 @@ struct Session {
     id: Sequence,
     description: String,
     heard_at: Duration,
-    /// The time of the first recall after `heard_at`.
+    /// The time of the first recall or probe after `heard_at`.
     unanswered_since: Option<Duration>,
+    probed_at: Option<Duration>,
     /// A poll has acknowledged the recalls up to this one.
     received: Sequence,
     recalls: BTreeMap<Sequence, PendingRecall>,
@@ -67,6 +68,22 @@ impl Sessions {
     pub fn record_poll(&mut self, holder: HolderId, description: String, now: Duration) {
         self.get_or_open(holder, now).description = description;
         self.record_message(holder, now);
+    }
+
+    /// Ends the waiting poll of `holder`, so that its silence counts from now. A running holder repeats the poll at once.
+    pub fn probe_holder(&mut self, holder: HolderId, context: &mut Context) {
+        if let Some(session) = self.sessions.get_mut(&holder) {
+            session.unanswered_since.get_or_insert(context.now);
+            session.probed_at = Some(context.now);
+            context.signals.push(Signal::Poll(holder));
+        }
+    }
+
+    /// When `holder` will have left a recall unanswered for `max_silence`. It is probed at most as often as it polls.
+    pub fn find_probe_time(&self, holder: HolderId, max_silence: Duration) -> Option<Duration> {
+        let session = self.sessions.get(&holder)?;
+        let time = session.unanswered_since.unwrap_or(session.heard_at) + max_silence;
+        session.probed_at.is_none_or(|probed_at| probed_at + FILE_POLL_TIME <= time).then_some(time)
     }
 
     pub fn get_id(&self, holder: HolderId) -> Sequence {
@@ -153,7 +170,7 @@ impl Sessions {
             pending.is_delivered = true;
             pending.recall
         }));
-        if !recalls.is_empty() {
+        if !recalls.is_empty() || session.probed_at.is_some() && session.probed_at == session.unanswered_since {
             return Decision::Deliver(recalls);
         }
         Decision::Wait(Wait { signal: Signal::Poll(holder), deadline: Duration::MAX })

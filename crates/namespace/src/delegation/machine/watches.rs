@@ -55,6 +55,10 @@ impl Watches {
         self.inodes.contains_key(&(holder, buffer))
     }
 
+    pub fn has_reader(&self, inode: Inode) -> bool {
+        self.list_watches(inode).any(|(_, watch)| watch.has_reader || watch.has_pages)
+    }
+
     pub fn list_inodes(&self, lock: LockId) -> Vec<Inode> {
         let mut inodes = Vec::from_iter(self.files.get(&lock).into_iter().flatten().map(|(&(inode, _), _)| inode));
         inodes.dedup();

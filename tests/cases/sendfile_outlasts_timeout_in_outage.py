@@ -1,7 +1,9 @@
 #!/usr/bin/env python3
 """A process has saved a file through an `O_RDWR` handle, which it keeps open and never maps. A server on the same soft mount has the file open
 with `O_RDONLY`. The site loses its quorum, and 10 s later the server calls `sendfile`. Control: the writer's handle is `O_WRONLY`.
-Right outcome: `sendfile` returns the data or fails within 15 s, as `read` does."""
+Right outcome: `sendfile` returns the data or fails within 15 s, as `read` does.
+
+With WRITABLE_SOURCE=1, the handle of the server is `O_RDWR` too."""
 
 import contextlib
 import os
@@ -26,7 +28,7 @@ def check_timeout(work_directory: Path) -> Result:
     writer = os.open(path, os.O_CREAT | (os.O_WRONLY if IS_CONTROL else os.O_RDWR))
     os.write(writer, os.urandom(4 * MIB))
     os.fsync(writer)
-    reader = os.open(path, os.O_RDONLY)
+    reader = os.open(path, os.O_RDWR if os.environ.get("WRITABLE_SOURCE") == "1" and not IS_CONTROL else os.O_RDONLY)
     os.pread(reader, 1, 0)
     cluster.kill_nodes(["austin-1", "austin-2"])
     time.sleep(OUTAGE_DELAY_SECONDS)

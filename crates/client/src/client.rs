@@ -5,7 +5,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use pandofs_chunks::{ChunkClient, ChunkOptions};
-use pandofs_protocol::{Call, HandleTicket, Reply, ShardMap};
+use pandofs_protocol::{Call, HandleTicket, Reply, ShardMap, is_directory_inode};
 use pandofs_runtime::SharedRuntime;
 use pandofs_transport::{ShardRouter, SiteId};
 
@@ -16,6 +16,7 @@ use crate::namespace::read_ahead::Traversals;
 use crate::open_file::version_changes::VersionChanges;
 use crate::open_file::{Barrier, LockGuard, OpenFiles};
 use crate::rpc::connection::{Connection, PendingCall};
+use crate::rpc::path_waits::PathWaits;
 use crate::{Cancellation, Credentials, Error, Inode};
 
 const DIRECTORY_CACHE_GENERATION_SIZE: usize = 16_384;
@@ -53,6 +54,7 @@ pub(crate) struct Shared {
     /// The number of this client's renames that changed a parent.
     pub move_count: Cell<u64>,
     pub traversals: RefCell<Traversals>,
+    pub path_waits: PathWaits,
 }
 
 impl Client {
@@ -84,6 +86,7 @@ impl Client {
             directories: RefCell::new(InodeCache::new(DIRECTORY_CACHE_GENERATION_SIZE)),
             move_count: Cell::new(0),
             traversals: RefCell::default(),
+            path_waits: PathWaits::default(),
         };
         shared.chunks.set_outage_detector(shared.connection.outage_detector.clone());
         let open_files = shared.open_files.clone();
@@ -188,8 +191,14 @@ impl Client {
 
     /// Like [`Self::send_call_with_timeout`], for a `call` that is no mutation.
     pub(crate) async fn send_query(&self, call: Call, timeout: Duration) -> Result<Reply, Error> {
+        let is_walk = matches!(call, Call::Lookup { .. } | Call::GetCommittedAttributes { .. })
+            || matches!(call, Call::GetAttributes { inode, .. } if is_directory_inode(inode));
+        let start_time = self.get_runtime().get_monotonic_time();
         let (connection, mut call) = (&self.shared.connection, self.create_pending_call(call, timeout));
         let result = self.run_until_abandoned(connection.send_call(&mut call)).await;
+        if is_walk && matches!(result, Some(Ok(_) | Err(Error::Namespace(_)))) {
+            self.shared.path_waits.record_wait(self.thread, start_time..self.get_runtime().get_monotonic_time());
+        }
         result.unwrap_or_else(|| Err(call.create_timeout_error(connection.select_shard(&call))))
     }
 
@@ -197,7 +206,8 @@ impl Client {
         let mut call = PendingCall::new(self.credentials.clone(), call);
         call.recalls_own_cache = self.recalls_own_changes;
         call.set_handle_ticket(self.handle_ticket);
-        call.max_timeout = timeout;
+        let now = self.get_runtime().get_monotonic_time();
+        call.max_timeout = timeout.min(self.shared.path_waits.limit_timeout(self.thread, self.get_call_timeout(), now));
         call
     }
 }

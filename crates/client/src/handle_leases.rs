@@ -72,7 +72,7 @@ impl Client {
         RunningOpen { client: Self { handle_ticket: Some(ticket), ..self.clone() }, number: ticket.number }
     }
 
-    /// Keeps the attributes of the directory `inode` readable after its removal.
+    /// Keeps the attributes of the directory or FIFO `inode` readable after its removal.
     pub fn lease_open_directory(&self, inode: Inode) -> Rc<DirectoryLease> {
         let lease = Rc::new(DirectoryLease { inode, tick_count: Cell::new(0) });
         self.shared.handle_leases.borrow_mut().directories.push(Rc::downgrade(&lease));

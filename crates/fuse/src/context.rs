@@ -26,8 +26,9 @@ use crate::revalidation::Denials;
 use crate::self_calls::SelfCalls;
 use crate::snapshots::SnapshotState;
 use crate::splices::Splices;
-use crate::system_call::SYSTEM_CALL_TIMEOUT;
+use crate::system_call::{SYSTEM_CALL_TIMEOUT, SystemCall};
 use crate::working_directories::WorkingDirectories;
+use crate::working_directories::fifos::OpenFifos;
 
 pub(crate) struct MountState {
     pub client: Client,
@@ -45,6 +46,7 @@ pub(crate) struct MountState {
     pub last_attributes: LastAttributes,
     pub last_lookups: LastLookups,
     pub denials: Denials,
+    pub open_fifos: OpenFifos,
     pub polling: Polling,
     pub snapshots: SnapshotState,
     pub splices: Splices,
@@ -89,6 +91,7 @@ impl MountState {
             last_attributes: LastAttributes::default(),
             last_lookups: LastLookups::default(),
             denials: Denials::default(),
+            open_fifos: OpenFifos::default(),
             polling: Polling::default(),
             snapshots: SnapshotState::default(),
             splices,
@@ -102,6 +105,14 @@ impl MountState {
         mount
             .client
             .add_use_check(move |inode| weak_mount.upgrade().is_some_and(|mount| mount.nodes.borrow().has_node(inode)));
+        let weak_mount = Rc::downgrade(&mount);
+        mount.client.set_splice_check(Box::new(move |thread| {
+            let mount = weak_mount.upgrade();
+            Box::pin(async move {
+                let Some(mount) = mount else { return false };
+                SystemCall::read(&mount, thread.0).await.is_some_and(|call| call.is_splice())
+            })
+        }));
         mount
     }
 

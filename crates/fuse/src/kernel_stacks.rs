@@ -10,9 +10,10 @@ use std::os::unix::fs::FileExt;
 use std::path::PathBuf;
 use std::sync::LazyLock;
 
-use pandofs_runtime::HashMap;
+use pandofs_runtime::{HashMap, SharedRuntime};
 
 use crate::kernel_version::KERNEL_VERSION;
+use crate::process_files::ProcessFileReader;
 
 /// Before, the read waited for a whole `execve`, with its path walks.
 const FIRST_SAFE_VERSION: (u32, u32) = (5, 10);
@@ -73,9 +74,10 @@ impl KernelStacks {
     }
 }
 
-/// Whether `thread_id` is known to hold no page for a `read` or `splice`. It blocks, and so must not run on the event loop.
-pub(crate) fn is_outside_page_read(thread_id: u32) -> bool {
-    *IS_READABLE && std::fs::read(format!("/proc/{thread_id}/stack")).is_ok_and(|stack| excludes_page_read(&stack))
+/// Whether `thread_id`, which can be in any call, is known to hold no page for a `read` or `splice`.
+pub(crate) async fn is_outside_page_read(reader: &ProcessFileReader, runtime: &SharedRuntime, thread_id: u32) -> bool {
+    let path = format!("/proc/{thread_id}/stack").into();
+    *IS_READABLE && reader.parse_file(runtime, path, |stack| excludes_page_read(stack.as_bytes())).await == Some(true)
 }
 
 /// From the innermost.
@@ -111,12 +113,13 @@ fn excludes_page_read(stack: &[u8]) -> bool {
             .any(|part| function.contains(part))
     };
     let is_in_user_mode = functions.clone().next().is_some() && functions.clone().all(is_entry_frame);
-    let awaits_attributes = skip_request_frames(stack).is_some() && functions.clone().any(|each| each == "fuse_do_getattr");
+    let awaits_attributes =
+        skip_request_frames(stack).is_some() && functions.clone().any(|each| each == "fuse_do_getattr");
     // It has released that page, and looks it up again afterwards.
     let awaits_fill = functions.next() == Some("folio_wait_bit_common")
-        && functions.find(|&each| each != "folio_put_wait_locked").is_some_and(|each| {
-            matches!(each, "filemap_update_page" | "filemap_get_pages")
-        });
+        && functions
+            .find(|&each| each != "folio_put_wait_locked")
+            .is_some_and(|each| matches!(each, "filemap_update_page" | "filemap_get_pages"));
     is_in_user_mode || awaits_attributes || awaits_fill
 }
 

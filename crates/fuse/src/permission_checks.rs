@@ -20,7 +20,10 @@ impl Context {
         let has_same_access = self.client.has_same_access(&last);
         // The exact times of a split directory cost a read of each partition.
         let is_cheaper = has_same_access || last.is_split;
-        if !(is_cheaper && self.client.should_skip_times(directory) && stacks.find_permission_check(self.thread_id).is_some()) {
+        if !(is_cheaper
+            && self.client.should_skip_times(directory)
+            && stacks.find_permission_check(self.thread_id).is_some())
+        {
             return None;
         }
         Some(if has_same_access { Ok(last) } else { self.client.get_home_attributes(directory).await })

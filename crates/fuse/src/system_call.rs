@@ -97,6 +97,10 @@ impl SystemCall {
         self.is_rename() || !cfg!(target_arch = "x86_64")
     }
 
+    pub fn is_splice(&self) -> bool {
+        self.kind == CallKind::Splice
+    }
+
     /// `thread_id` must be waiting for the reply to a flush. Neither an exit nor `dup2` returns its error.
     pub async fn may_be_close(mount: &MountState, thread_id: u32) -> bool {
         Self::read(mount, thread_id).await.map_or_else(|| !is_exiting(thread_id), |call| call.kind == CallKind::Close)

@@ -26,6 +26,8 @@ pub(crate) enum CallKind {
     /// Its first argument selects a call on a socket.
     #[cfg(target_arch = "x86_64")]
     SocketCall,
+    /// It reads the pages of a file without touching the memory of its process.
+    Splice,
     /// The number does not tell what the call does.
     Unknown,
     Other,
@@ -57,6 +59,7 @@ impl CallKind {
             libc::SYS_pread64 => Self::Read { is_vectored: false, has_offset: true },
             libc::SYS_readv => Self::Read { is_vectored: true, has_offset: false },
             libc::SYS_preadv | libc::SYS_preadv2 => Self::Read { is_vectored: true, has_offset: true },
+            libc::SYS_sendfile | libc::SYS_splice | libc::SYS_copy_file_range => Self::Splice,
             libc::SYS_io_submit => Self::IoSubmit,
             libc::SYS_io_uring_enter => Self::Unknown,
             _ => Self::Other,
@@ -81,6 +84,7 @@ impl CallKind {
             (false, 379) | (true, 547) => Self::Pwritev2,
             (false, 38 | 302 | 353) => Self::Rename,
             (false, 345 | 362 | 369 | 370) | (true, 518 | 538) => Self::Send,
+            (false, 187 | 239 | 313 | 377) => Self::Splice,
             (false, 102) => Self::SocketCall,
             (false, 248 | 426) | (true, 544) => Self::Unknown,
             (false, _) => Self::Other,
@@ -106,6 +110,7 @@ impl CallKind {
             393 => Self::Pwritev2,
             38 | 329 | 382 => Self::Rename,
             283 | 290 | 296 | 374 => Self::Send,
+            187 | 239 | 340 | 391 => Self::Splice,
             246 | 426 => Self::Unknown,
             _ => Self::Other,
         }

@@ -4,11 +4,14 @@ use std::ops::Range;
 use std::pin::pin;
 
 use bytes::Bytes;
-use futures_util::future::{Either, select};
+use futures_util::future::{Either, OptionFuture, select};
+use pandofs_runtime::LocalBoxFuture;
 
 use super::buffer::Activity;
 use super::{File, Level};
 use crate::{Client, Error, Snapshot, ThreadId};
+
+pub(super) type SpliceCheck = Box<dyn Fn(ThreadId) -> LocalBoxFuture<'static, bool>>;
 
 impl File {
     /// See [`SharedFile`](super::SharedFile). If `fills_pages` is set, it stands for [`Self::read_pages`].
@@ -39,9 +42,10 @@ impl File {
             let _fill = buffer.start_activity(Activity::Fill(level));
             let _waiter = match buffer.wait_for_level(&caller, level).await {
                 // A failed page fault would kill a process whose stores the holder can still save.
-                Err(error)
-                    if error.is_outage() && self.is_writable() && level == Level::Map && self.get_level() == level =>
-                {
+                Err(error) if self.is_fill_repeatable(error) => {
+                    if caller.client.is_in_splice().await {
+                        return Err(error);
+                    }
                     self.client.get_runtime().sleep(self.client.get_timeouts().retry_delay).await;
                     continue;
                 }
@@ -61,6 +65,11 @@ impl File {
                 return Ok(result?);
             }
         }
+    }
+
+    /// Whether [`Self::read_pages`] outlasts `error`, unless its thread is [in a splice](Client::set_splice_check).
+    pub fn is_fill_repeatable(&self, error: Error) -> bool {
+        error.is_outage() && self.is_writable() && (self.get_page_level(), self.get_level()) == (Level::Map, Level::Map)
     }
 
     /// Obtains the [page level](Self::get_page_level) ahead of a read. The file can move to a later version.
@@ -106,6 +115,16 @@ impl File {
 }
 
 impl Client {
+    /// Tells which threads are in a call that reads pages and can report an error, as `sendfile` can. By default none is.
+    pub fn set_splice_check(&self, is_in_splice: SpliceCheck) {
+        self.shared.open_files.is_in_splice.get_or_init(|| is_in_splice);
+    }
+
+    async fn is_in_splice(&self) -> bool {
+        let check = self.shared.open_files.is_in_splice.get().map(|is_in_splice| is_in_splice(self.thread));
+        OptionFuture::from(check).await == Some(true)
+    }
+
     /// Whether a [`File::read_pages`] of any file waits for a grant.
     pub fn has_fill_without_grant(&self) -> bool {
         let buffers = self.shared.open_files.list_all_buffers();

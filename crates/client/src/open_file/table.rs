@@ -17,6 +17,7 @@ use super::conflict_copies::UnsavedCopy;
 use super::jobs::{AncestorLookup, Jobs};
 use super::lock_guards::LockingHandle;
 use super::node_clock::NodeClock;
+use super::read::SpliceCheck;
 use super::session::Session;
 use super::shared_file::EditCounter;
 use super::state::{HandleId, Job};
@@ -69,6 +70,7 @@ pub(crate) struct OpenFiles {
     pub(super) unsaved_copies: RefCell<BTreeMap<u64, UnsavedCopy>>,
     /// Set once any handle has had a page cache.
     pub(super) uses_page_caches: Cell<bool>,
+    pub(super) is_in_splice: OnceCell<SpliceCheck>,
     pub(super) is_same_process: OnceCell<ProcessComparison>,
     pub(super) find_session: OnceCell<SessionLookup>,
     pub(super) find_job_session: OnceCell<SessionLookup>,
@@ -109,6 +111,7 @@ impl OpenFiles {
             list_ancestor_sessions: OnceCell::new(),
             ancestor_jobs: RefCell::default(),
             uses_page_caches: Cell::new(false),
+            is_in_splice: OnceCell::new(),
             is_same_process: OnceCell::new(),
             find_session: OnceCell::new(),
             sessions: RefCell::default(),

@@ -3,6 +3,7 @@
 mod call_permits;
 mod clock_recovery;
 pub mod connection;
+pub(crate) mod path_waits;
 mod receipts;
 mod slots;
 mod tokens;

@@ -37,9 +37,12 @@ pub(crate) use self::requests::CONTROL_HANDLE;
 use self::shared_job::SharedJob;
 pub(crate) use self::system_calls::read_status;
 use crate::kernel_cache::KernelCache;
+use crate::kernel_stacks::is_outside_page_read;
 use crate::kernel_version::KERNEL_VERSION;
 use crate::mount_paths::MountPaths;
 use crate::nodes::NodeId;
+use crate::process_files::{MAX_READER_THREAD_COUNT, ProcessFileReader};
+use crate::system_call::SYSTEM_CALL_TIMEOUT;
 use crate::wire::Responder;
 
 /// Above the ids of all aliases.
@@ -82,6 +85,7 @@ pub(crate) struct SelfCalls {
     is_unmount_blocked: Cell<bool>,
     /// One commit can change hundreds of open files.
     opener_searches: Rc<SharedJob<run_times::Openers>>,
+    stack_reader: Rc<ProcessFileReader>,
 }
 
 impl SelfCalls {
@@ -103,6 +107,7 @@ impl SelfCalls {
             is_unmounted: watch::Sender::default(),
             is_unmount_blocked: Cell::new(false),
             opener_searches: Rc::default(),
+            stack_reader: Rc::new(ProcessFileReader::new(MAX_READER_THREAD_COUNT, SYSTEM_CALL_TIMEOUT)),
         }))
     }
 
@@ -267,7 +272,18 @@ impl Kernel for SelfCalls {
     }
 
     fn read_run_times(&self, threads: Vec<u32>) -> KernelCall<Vec<Option<Duration>>> {
-        Box::pin(self.directory.pool.start_job(move || threads.into_iter().map(run_times::read_reader_run_time).collect()))
+        let read_run_times = move || Vec::from_iter(threads.into_iter().map(|id| (id, run_times::read_run_time(id))));
+        let (samples, runtime, reader) =
+            (self.directory.pool.start_job(read_run_times), self.runtime.clone(), self.stack_reader.clone());
+        Box::pin(async move {
+            let mut run_times = Vec::new();
+            // A thread can wait for a processor for any time, but rarely does so with a page.
+            for (thread, run_time) in samples.await {
+                let is_exempt = run_time.is_some() && is_outside_page_read(&reader, &runtime, thread).await;
+                run_times.push(run_time.filter(|_| !is_exempt));
+            }
+            run_times
+        })
     }
 
     fn prepare_permission_change(&self, node: NodeId) -> KernelCall<()> {

@@ -1,4 +1,4 @@
-//! What the scheduler tells about a thread. Its files are public, and reading them waits for no lock of that thread.
+//! What the scheduler tells about a thread. Both files are public, and reading them waits for no lock of that thread.
 
 use std::collections::BTreeSet;
 use std::fs;
@@ -6,7 +6,6 @@ use std::time::Duration;
 
 use pandofs_runtime::HashMap;
 
-use crate::kernel_stacks::is_outside_page_read;
 use crate::mount_paths::MountPaths;
 use crate::nodes::NodeId;
 use crate::working_directories::scan::{list_numbers, read_linked_node};
@@ -48,13 +47,8 @@ fn list_open_nodes(thread: u32, mount_paths: &MountPaths) -> BTreeSet<NodeId> {
     descriptors.filter_map(|descriptor| read_linked_node(format!("/proc/{thread}/fd/{descriptor}"))).collect()
 }
 
-/// Like [`read_run_time`], but also `None` if `thread` waits for a processor outside a read, which can take any time.
-pub(super) fn read_reader_run_time(thread: u32) -> Option<Duration> {
-    read_run_time(thread).filter(|_| !is_outside_page_read(thread))
-}
-
 /// The processor time that `thread` has had. `None` unless it is runnable, and visible to this process.
-fn read_run_time(thread: u32) -> Option<Duration> {
+pub(super) fn read_run_time(thread: u32) -> Option<Duration> {
     let status = fs::read(format!("/proc/{thread}/status")).ok()?;
     status.split(|&byte| byte == b'\n').find(|line| line.starts_with(b"State:\tR"))?;
     let statistics = fs::read_to_string(format!("/proc/{thread}/schedstat")).ok()?;

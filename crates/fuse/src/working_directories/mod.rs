@@ -4,6 +4,7 @@
 //! whether a working directory or an ancestor has moved, and then makes that lookup itself. It also leases each working
 //! directory like an open one, so that its attributes outlast its removal. See `journal/working-directories.md`.
 
+pub(crate) mod fifos;
 pub(crate) mod scan;
 
 use std::cell::{Cell, RefCell};
@@ -63,6 +64,7 @@ impl WorkingDirectories {
 
 impl MountState {
     pub async fn follow_working_directories(self: Rc<Self>) {
+        self.client.get_runtime().spawn(self.clone().lease_open_fifos());
         let (mut processes, mut leases, mut stamps) = Default::default();
         let mut scan_time = Duration::ZERO;
         loop {

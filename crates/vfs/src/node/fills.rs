@@ -68,6 +68,7 @@ impl Node {
             if length as u64 <= self.mount.features.page_bytes
                 && error != Error::RefusedReadAhead
                 && error != pandofs_client::Error::Cancelled.into()
+                && !matches!(error, Error::Client(error) if file.is_fill_repeatable(error))
             {
                 self.failed_fill.set(Some(FailedFill { offset, error, time: self.get_time() }));
             }

@@ -31,7 +31,7 @@ Case: `syncfs_skips_open_files`. The mount commits all files when it gets the re
 
 ## Squashed root passes `access`, and can watch
 
-Cases: `squashed_root_cannot_watch_outside_pid_namespace` and `squashed_root_cannot_watch_searchable_directory`. The kernel decides these
+Case: `squashed_root_cannot_watch_outside_pid_namespace`. The kernel decides these
 calls alone, and lets root pass. `squashed_root_passes_directory_access` passes, because the mount reads the caller's system call from `/proc`.
 
 So does `squashed_root_of_32_bit_program_is_checked`. The table of numbers follows the caller's ELF class. That comes from `/proc/PID/auxv`, since
@@ -39,7 +39,8 @@ So does `squashed_root_of_32_bit_program_is_checked`. The table of numbers follo
 
 | Attempt | Result |
 |---|---|
-| Refuse the request for the attributes | `stat`, `access`, `inotify_add_watch` and a path walk through the directory send the same `GETATTR`. Only `/proc` tells the first three apart, and nothing tells the last one. A refusal would also deny the permitted calls. |
+| Refuse the request for the attributes | `stat`, `access`, `inotify_add_watch` and a path walk through the directory send the same `GETATTR`. Only `/proc` tells them apart, the last one [by the kernel stack](bugs/names-and-permissions/squashed-root-watches-searchable-directory.md). For an unknown thread, a refusal would also deny the permitted calls. |
+| Give the inode an unmapped group, for which root has no override | Not built. The kernel then refuses every write to it, for all users. |
 | Mount without `default_permissions` | `access` then sends a request, but `inotify_add_watch` sends none, and succeeds for every user. |
 
 ## A writer or a program keeps its mount's readers on its version
@@ -84,6 +85,12 @@ No mount that lets the kernel cache can fix the rest. Take a reply with a timeou
 `stopped_server` show that the kernel then serves a later call without a request, however old the reply is. The nodes cannot tell that mount from a dead one. So
 either a dead mount blocks writers for good, or the later call gets an old answer. With stopped clocks, the same holds for the mount's own cache.
 A host that is often paused can choose `--no-cache`.
+
+## `fchmod` of a new owner after a pause
+
+Case: `resumed_mount_refuses_fchmod_of_new_owner`. With `default_permissions`, the kernel judges `fchmod` by its cached owner and sends no request, even if the attributes have expired.
+Only a reply changes that owner, and a stopped mount sends none. So the `chown` would have to wait for a stopped mount without a limit, or the mount would have to give up
+`default_permissions`, which lets every user watch every file. This is by reasoning, and neither was built.
 
 ## The offset after an append
 

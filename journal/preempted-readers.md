@@ -45,3 +45,17 @@ A reader outside the mount's PID namespace cannot be found, and gets a direct ha
 - Before Linux 6.6, a direct handle cannot be mapped, so a reader outside the mount's PID namespace keeps the page cache. So does one that has received
   its descriptor from inside.
 - A truncation cannot drop the last page while that can have stores. The kernel then zeroes it under a running read, as on ext4.
+
+## Starved readers
+
+A `SCHED_IDLE` reader on a busy processor is runnable for seconds, and the appender's whole mount waited for it. In 444 samples of its `/proc/TID/stack`,
+it was preempted in user mode 259 times, had not yet taken the reply to its request for attributes 183 times, and was in a fill twice.
+
+| Option | Verdict |
+|---|---|
+| A timeout, or a write order that does not wait for refreshes | Not built. The first returns zeros, and with the second `sendfile` misses an append after its marker. |
+| Raise the reader's priority | Not built. It changes a thread of the user, and needs root too. |
+| Compare `syscr` in `/proc/TID/io` with its value at the last request | Not built. It works without root, but each `read` of a growing file would cost a read of `/proc`. |
+| **Skip a thread whose stack is one of a few known ones** | Chosen. Any other stack, or none, keeps the wait. |
+
+The longest `mkdir` fell from 3.7 s to between 0.2 and 1.1 s. The rest is probably a fill, whose page stays locked until its reader runs.

@@ -26,6 +26,20 @@ A cached `read` names its handle when it asks for the attributes. An overwritten
 
 A program's own handles keep its version, because a local disk would never change those bytes. The mount compares `/proc/PID/exe` only when a `read` is about to fail.
 
+## A writer in the middle of its output
+
+A reader failed beside a writer that had written without a lock, as in `job > status`. A plain move [harmed that writer](bugs/open-files/viewer-disturbs-running-writer.md) in three ways.
+Returning the overwritten bytes would break causal order. So the writer is now *displaced*, which must not show in any of its calls:
+
+| Its call | What happens |
+|---|---|
+| Any edit, or `SEEK_END` | The buffer moves back first, even beside a viewer's lock. |
+| `fstat` | The reply has its own size. The mount expires the attributes just before, so the kernel passes them on but does not adopt them. |
+| A write after another process has opened and edited the new version | New handles get another kernel inode, as they did before the move. |
+| A page fault beyond the new size | It sends no request, so an `O_RDWR` writer is never displaced. |
+
+With two writers, one could take a lock and edit the new version, and the other could then not move back. So they still make the `read` fail.
+
 ## What remains
 
 - `fstat` names no handle. The mount takes it for the reader's if its thread has opened only read-only handles, which serves `tail -f`.

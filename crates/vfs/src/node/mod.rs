@@ -120,10 +120,11 @@ impl Node {
             state.padding.handle_event(ReaderEvent::PagePadded);
         }
         let mut outdated_sizes = BTreeSet::new();
-        if let Some(sent) = table.find_sent_size(id).filter(|sent| sent.is_unconfirmed || sent.size != file.get_size())
-        {
-            state.size.handle_event(SizeEvent::Invalidated { is_shorter: file.get_size() < sent.size });
-            outdated_sizes.insert(sent.size);
+        let sent = table.find_sent_size(id);
+        if sent != Some(SentSize { size: file.get_size(), is_unconfirmed: false }) {
+            let is_shorter = sent.is_none_or(|sent| file.get_size() < sent.size);
+            state.size.handle_event(SizeEvent::Invalidated { is_shorter });
+            outdated_sizes.extend(sent.map(|sent| sent.size));
         }
         let node = Rc::new_cyclic(|this| Self {
             id,

@@ -18,6 +18,7 @@ impl Vfs {
         node: NodeId,
         handle: Option<HandleId>,
     ) -> Result<Option<Attributes>, Error> {
+        self.mount.table.borrow_mut().record_request(node);
         let Some(any_handle) = self.find_handle(node) else { return Ok(None) };
         let (node, file) = (&any_handle.node, &any_handle.file);
         node.record_attribute_request(thread);

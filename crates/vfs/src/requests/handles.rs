@@ -61,6 +61,9 @@ impl Vfs {
         let (inode, content_id) = (file.get_known_attributes().inode, file.get_content_id());
         let node = self.select_node(inode, |other| other.get_content_id() == content_id);
         let is_open = self.find_node(node).is_some();
+        if !is_open {
+            self.record_sent_size(node, file.get_size());
+        }
         let handle = self.attach_file(thread, node, file, flags).await;
         handle.opener.set(Some(thread));
         handle.owner.set(Some(thread));

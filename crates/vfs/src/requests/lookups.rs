@@ -38,7 +38,7 @@ impl Vfs {
         self.record_lookup(inode, self.select_node(inode, File::is_joinable))
     }
 
-    /// Call for each reply that has attributes.
+    /// Call for each reply that has attributes, and only if the kernel gets it.
     pub fn record_sent_size(&self, node: NodeId, size: u64) {
         self.mount.table.borrow_mut().record_reply(node, size);
     }

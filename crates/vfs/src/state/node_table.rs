@@ -15,10 +15,8 @@ use crate::NodeId;
 const FIRST_ALIAS_ID: NodeId = (3 << 62) + 1;
 /// The lookups of a node with the id of an inode are not counted, so as an alias it is never forgotten.
 const UNKNOWN_LOOKUP_COUNT: u64 = 1 << 62;
-/// A prime. A size is needed mostly from a lookup to the open of the same system call.
-const SIZE_SLOT_COUNT: usize = 16381;
 
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct SentSize {
     pub size: u64,
     /// The kernel has had another size, and can have ignored this one.
@@ -33,25 +31,15 @@ pub struct KeptPages {
     serial_number: u64,
 }
 
+#[derive(Default)]
 pub struct NodeTable {
     /// The inode and the lookup count of each alias that the kernel has.
     aliases: HashMap<NodeId, (Inode, u64)>,
     alias_ids: HashMap<Inode, Vec<NodeId>>,
     serial_number: u64,
-    sent_sizes: Box<[(NodeId, SentSize)]>,
+    /// For each node that the kernel has, unless it has forgotten a part of its lookups.
+    sent_sizes: HashMap<NodeId, SentSize>,
     kept_pages: HashMap<NodeId, KeptPages>,
-}
-
-impl Default for NodeTable {
-    fn default() -> Self {
-        Self {
-            aliases: HashMap::default(),
-            alias_ids: HashMap::default(),
-            serial_number: 0,
-            sent_sizes: vec![Default::default(); SIZE_SLOT_COUNT].into(),
-            kept_pages: HashMap::default(),
-        }
-    }
 }
 
 impl NodeTable {
@@ -80,6 +68,7 @@ impl NodeTable {
     }
 
     pub fn forget_lookups(&mut self, id: NodeId, lookup_count: u64) {
+        self.sent_sizes.remove(&id);
         match self.aliases.get_mut(&id) {
             Some((_, count)) if *count > lookup_count => *count -= lookup_count,
             _ => _ = self.remove_alias(id),
@@ -105,18 +94,25 @@ impl NodeTable {
         Some(count)
     }
 
+    /// `None` if the kernel can have any size.
     pub fn find_sent_size(&self, id: NodeId) -> Option<SentSize> {
-        let (last_id, sent_size) = self.sent_sizes[id as usize % SIZE_SLOT_COUNT];
-        (last_id == id).then_some(sent_size)
+        self.sent_sizes.get(&id).copied()
     }
 
+    /// Has no effect if the kernel has forgotten the node.
     pub fn set_sent_size(&mut self, id: NodeId, sent_size: SentSize) {
-        self.sent_sizes[id as usize % SIZE_SLOT_COUNT] = (id, sent_size);
+        self.sent_sizes.entry(id).and_modify(|last| *last = sent_size);
     }
 
+    /// Without an earlier reply, the kernel creates the node with `size`.
     pub fn record_reply(&mut self, id: NodeId, size: u64) {
         let is_unconfirmed = self.find_sent_size(id).is_some_and(|last| last.is_unconfirmed || last.size != size);
-        self.set_sent_size(id, SentSize { size, is_unconfirmed });
+        self.sent_sizes.insert(id, SentSize { size, is_unconfirmed });
+    }
+
+    /// A request shows that the kernel has the node, so it can ignore the size in the reply.
+    pub fn record_request(&mut self, id: NodeId) {
+        self.sent_sizes.entry(id).or_insert(SentSize { size: 0, is_unconfirmed: true });
     }
 
     pub fn keep_pages(&mut self, id: NodeId, version: Option<VersionId>) {
@@ -149,6 +145,17 @@ mod tests {
         assert_eq!(Vec::from_iter(table.list_nodes(Inode(8))), [8, alias]);
         table.forget_lookups(alias, 1);
         assert!(table.aliases.is_empty() && table.alias_ids.is_empty());
+    }
+
+    #[test]
+    fn sent_size_lasts_until_its_node_is_forgotten() {
+        let mut table = NodeTable::default();
+        [1, 2].into_iter().for_each(|size| table.record_reply(8, size));
+        (9..100_000).for_each(|id| table.record_reply(id, 0));
+        assert_eq!(table.find_sent_size(8), Some(SentSize { size: 2, is_unconfirmed: true }));
+        table.forget_lookups(8, 1);
+        table.set_sent_size(8, SentSize { size: 2, is_unconfirmed: false });
+        assert_eq!(table.find_sent_size(8), None);
     }
 
     #[test]

@@ -4,12 +4,32 @@
 //! reply has no timeout, so no `stat` sees its times. Only the kernel stack of the waiting thread shows which of the two a
 //! request is. If that cannot be read or is not recognized, the reply has exact times. See `journal/path-walks.md`.
 
-use pandofs_client::{Attributes, Error, Inode, is_directory_inode};
+use pandofs_client::{AccessMask, Attributes, Error, FileKind, Inode, is_directory_inode};
 
 use crate::context::Context;
+use crate::kernel_stacks::PermissionCheck;
 use crate::nodes::NodeId;
+use crate::system_call::SystemCall;
 
 impl Context {
+    /// Whether this request for the attributes of a file of `kind` is known to be that of `access(W_OK)` on it, which the kernel
+    /// would answer by the mode alone.
+    pub async fn is_asking_for_write_access(&self, kind: FileKind) -> bool {
+        let is_final = match kind {
+            FileKind::Directory => {
+                self.mount.kernel_stacks.find_permission_check(self.thread_id) == Some(PermissionCheck::Use)
+            }
+            kind => kind == FileKind::Regular,
+        };
+        if !is_final {
+            return false;
+        }
+        let Some(call) = SystemCall::read(&self.mount, self.thread_id).await else { return false };
+        call.read_access_mask(&self.mount, self.thread_id, kind)
+            .await
+            .is_some_and(|mask| mask.0 & AccessMask::WRITE.0 != 0)
+    }
+
     /// The attributes for a request on `node`, if it is a permission check of a directory that should do without exact times.
     pub async fn find_checked_attributes(&self, node: NodeId, directory: Inode) -> Option<Result<Attributes, Error>> {
         let stacks = &self.mount.kernel_stacks;

@@ -3,6 +3,7 @@
 use std::cmp::Ordering;
 use std::time::Duration;
 
+use futures_util::future::{join, join_all};
 use pandofs_client::{AttributeChanges, FileTime, Inode, OpenOptions, TimeUpdate};
 
 use crate::fixture::{AUSTIN, open_path, run_test};
@@ -95,4 +96,31 @@ fn a_dropped_write_file_leaves_no_empty_file() {
             }
         }
     });
+}
+
+#[test]
+fn many_writers_of_one_file_do_not_stall_beside_changes_of_its_mtime() {
+    for client_count in [1, 4, 32] {
+        run_test(5, async |fixture| {
+            let clients = Vec::from_iter((0..client_count).map(|_| fixture.create_client(AUSTIN)));
+            let get_time = || clients[0].get_runtime().get_monotonic_time();
+            clients[0].write_file(b"f", b"").await.unwrap();
+            let inode = clients[0].lookup(Inode::ROOT, b"f").await.unwrap().inode;
+            let write_files = async |index: usize| {
+                for _ in 0..4 {
+                    let start_time = get_time();
+                    clients[index % client_count].write_file(b"f", &index.to_be_bytes()).await.unwrap();
+                    let duration = get_time() - start_time;
+                    assert!(duration < Duration::from_secs(2), "{duration:?} with {client_count} clients");
+                }
+            };
+            let set_times = async |index: usize| {
+                let changes = AttributeChanges { mtime: Some(TimeUpdate::Now), ..AttributeChanges::default() };
+                for _ in 0..32 {
+                    clients[index % client_count].set_attributes(inode, changes).await.unwrap();
+                }
+            };
+            join(join_all((0..64).map(write_files)), join_all((0..8).map(set_times))).await;
+        });
+    }
 }

@@ -148,8 +148,15 @@ impl Context {
         Ok(self.create_snapshot_entry(parent, SnapshotNode::File(file)))
     }
 
-    pub(super) async fn get_snapshot_attributes(self, id: INodeNo) -> Result<TimedAttributes, Failure> {
+    pub(super) async fn get_snapshot_attributes(
+        self,
+        id: INodeNo,
+        handle: Option<FileHandle>,
+    ) -> Result<TimedAttributes, Failure> {
         let node = self.resolve_snapshot_node(id).await?;
+        if handle.is_none() && self.is_asking_for_write_access(node.get_attributes().kind).await {
+            return Err(Errno::EROFS.into());
+        }
         Ok(create_attribute_reply(&node, self.mount.narrow_number(node.get_inode_number())))
     }
 

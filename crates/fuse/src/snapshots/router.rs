@@ -38,8 +38,9 @@ pub(crate) fn serve_snapshot_request(caller: Caller, Request { header, operation
         }
         Operation::StatFs => caller
             .serve_request(ReplyStatfs(responder), async move |context| context.read_statistics(INodeNo::ROOT).await),
-        Operation::GetAttr { .. } => caller
-            .serve_file_request(ReplyAttr(responder), async move |context| context.get_snapshot_attributes(node).await),
+        Operation::GetAttr { handle } => caller.serve_file_request(ReplyAttr(responder), async move |context| {
+            context.get_snapshot_attributes(node, handle).await
+        }),
         Operation::ReadLink => caller
             .serve_file_request(ReplyData(responder), async move |context| context.read_snapshot_symlink(node).await),
         Operation::Open { flags } => caller.serve_file_request(ReplyOpen(responder), async move |context| {

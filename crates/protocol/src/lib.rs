@@ -61,8 +61,8 @@ pub use reply::{
 };
 pub use routing::{NameHash, ShardMap, compose_inode, get_inode_origin, is_directory_inode};
 pub use snapshot::{
-    SNAPSHOT_DIRECTORY_NAME, SnapshotCall, SnapshotInode, SnapshotPage, SnapshotSpace, SnapshotStatus, find_snapshot,
-    is_reserved_snapshot_name, validate_snapshot_name,
+    AccessHistory, SNAPSHOT_DIRECTORY_NAME, SnapshotCall, SnapshotInode, SnapshotPage, SnapshotSpace, SnapshotStatus,
+    find_snapshot, is_reserved_snapshot_name, validate_snapshot_name,
 };
 pub use timing::{HANDLE_LEASE_TIME, HANDLE_RENEWAL_INTERVAL, LOCK_LEASE};
 pub use token::{HandleAccess, InodeToken};

@@ -80,7 +80,7 @@ pub enum Reply {
     Usage(crate::UsageReport),
     SizeLimit(u64),
     Ownerships(Vec<Vec<crate::Ownership>>),
-    IsReassigned(bool),
+    AccessHistory(crate::AccessHistory),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

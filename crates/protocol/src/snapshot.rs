@@ -48,8 +48,8 @@ pub enum SnapshotCall {
     /// `Ownerships`: for each of `files`, those that protect it beside the one in the snapshot. `files` are as for `ReadFiles`. It
     /// and the following call need protocol version 5.
     ListLaterOwnerships { files: Vec<SnapshotInode> },
-    /// `IsReassigned`: whether a `chmod`, `chown` or `chgrp` of the live `directory` has followed the snapshot.
-    CheckReassignment { directory: Inode, timestamp: u64 },
+    /// `AccessHistory`, that of the live `directory` since the snapshot.
+    GetAccessHistory { directory: Inode, timestamp: u64 },
 }
 
 impl SnapshotCall {
@@ -63,7 +63,7 @@ impl SnapshotCall {
             Self::Create { .. } | Self::CreateUndo { .. } | Self::List | Self::ListStatuses | Self::Delete { .. } => {
                 ShardId::TOPOLOGY
             }
-            Self::Enter { directory, .. } | Self::CheckReassignment { directory, .. } => {
+            Self::Enter { directory, .. } | Self::GetAccessHistory { directory, .. } => {
                 shards.get_home_shard(*directory)
             }
             Self::Lookup { parent, is_split, name } => get_entry_shard(parent, *is_split, NameHash::compute(name)),
@@ -73,6 +73,15 @@ impl SnapshotCall {
             }
         }
     }
+}
+
+/// Why other users can have had access to a directory since a snapshot.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct AccessHistory {
+    /// It has had a `chmod`, `chown` or `chgrp`, even if a later one has reverted that.
+    pub is_reassigned: bool,
+    /// It has had a rename, even if a later one has reverted that.
+    pub is_moved: bool,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

@@ -73,7 +73,7 @@ impl Call {
             | Self::LeasePartition { directory: inode, .. }
             | Self::GetPath { directory: inode }
             | Self::Snapshot(crate::SnapshotCall::Enter { directory: inode, .. })
-            | Self::Snapshot(crate::SnapshotCall::CheckReassignment { directory: inode, .. })
+            | Self::Snapshot(crate::SnapshotCall::GetAccessHistory { directory: inode, .. })
             | Self::GuessPath { directory: inode }
             | Self::GetParent { directory: inode }
             | Self::ListConflicts { directory: inode, .. } => vec![*inode],

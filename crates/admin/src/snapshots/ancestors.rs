@@ -1,11 +1,12 @@
 //! Finds a file by its path, together with the directories that protect it.
 
 use bytes::Bytes;
+use futures_util::future::try_join;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use pandofs_client::{Error, NamespaceError, expect_reply};
 use pandofs_protocol::{
-    Call, HistoryQuery, HistoryRecord, Inode, Location, Ownership, PRESENT, SNAPSHOT_DIRECTORY_NAME, Snapshot,
-    SnapshotCall, VersionId, find_snapshot,
+    AccessHistory, Call, HistoryQuery, HistoryRecord, Inode, Location, Ownership, PRESENT, SNAPSHOT_DIRECTORY_NAME,
+    Snapshot, SnapshotCall, VersionId, find_snapshot,
 };
 use pandofs_transport::ShardId;
 
@@ -80,28 +81,30 @@ impl AdminClient {
         Ok(ownerships.fold(Guards::new(self.get_credentials().uid), Guards::with_guard))
     }
 
-    /// Those of [`Self::fetch_guards`] that have not been assigned since the snapshot with `timestamp`. A user whom the others
-    /// exclude can have `directory` open.
+    /// Those of [`Self::fetch_guards`] that have protected `directory` ever since the snapshot with `timestamp`. A user whom the
+    /// others exclude can have it open.
     pub(super) async fn fetch_stable_guards(&self, directory: Inode, timestamp: u64) -> Result<Guards, Error> {
         let mut guards = Guards::new(self.get_credentials().uid);
         for inode in [Inode::ROOT].into_iter().chain(self.get_path(directory).await?.iter().map(|each| each.inode)) {
-            let guard = self.fetch_ownership(inode).await?;
-            if !guards.implies_search(guard) && !self.is_access_reassigned(inode, timestamp).await? {
+            let (guard, history) =
+                try_join(self.fetch_ownership(inode), self.fetch_access_history(inode, timestamp)).await?;
+            if history.is_moved {
+                guards = Guards::new(self.get_credentials().uid);
+            }
+            if !history.is_reassigned {
                 guards = guards.with_guard(guard);
             }
         }
         Ok(guards)
     }
 
-    /// See [`SnapshotCall::CheckReassignment`]. Nodes of protocol version 4 cannot tell.
-    pub(super) async fn is_access_reassigned(&self, directory: Inode, timestamp: u64) -> Result<bool, Error> {
+    /// Nodes of protocol version 4 cannot tell, so the result then has no change.
+    pub(super) async fn fetch_access_history(&self, directory: Inode, timestamp: u64) -> Result<AccessHistory, Error> {
         if !self.get_router().network.get_protocol_gate().is_open() {
-            return Ok(false);
+            return Ok(AccessHistory::default());
         }
-        expect_reply!(
-            self.send_snapshot_call(SnapshotCall::CheckReassignment { directory, timestamp }).await?,
-            IsReassigned
-        )
+        let call = SnapshotCall::GetAccessHistory { directory, timestamp };
+        expect_reply!(self.send_snapshot_call(call).await?, AccessHistory)
     }
 
     /// The ownerships of the live `directory` and of its ancestors.

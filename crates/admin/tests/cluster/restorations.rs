@@ -140,24 +140,32 @@ fn a_narrowing_restricts_only_the_existing_subdirectories_that_get_files() {
 }
 
 #[test]
-fn a_directory_that_was_public_since_the_snapshot_protects_no_existing_subdirectory() {
+fn a_subdirectory_that_was_public_since_the_snapshot_is_restricted() {
+    let scripts = [
+        ["chmod a 755", "a/b", "chmod a 700"],
+        ["mv a/b public", "public", "mv public a/b"],
+        ["mkdir public", "public", "mv public a/b"],
+    ];
     for (path, expected) in [("a", "a/b"), ("a/b", "b"), ("a/b/f", "f")] {
-        run_test(7, async |fixture| {
-            let root = AdminClient::new(&fixture.create_client(AUSTIN));
-            let other = root.with_credentials(Credentials::new(2, 2, Vec::new()));
-            run_script(&fixture, &root, "", "mkdir a/b; mkdir a/c; write a/b/f; chmod a 700").await;
-            let snapshot = root.create_snapshot("first", None).await.unwrap();
-            let restore = async || restore_path(&root, &snapshot, &split_path(path), ExistingNames::Replace).await;
-            run_script(&fixture, &root, "", "rm a/b/f").await;
-            assert_eq!(restore().await.restricted_paths, [""; 0]);
-            run_script(&fixture, &root, "", "rm a/b/f; chmod a 755").await;
-            let open_directory = other.resolve_path(b"a/b").await.unwrap();
-            run_script(&fixture, &root, "", "chmod a 700").await;
-            for _ in 0..2 {
-                assert_eq!(restore().await.restricted_paths, [expected]);
-                assert!(other.lookup(open_directory, b"f").await.ok().is_none_or(|file| file.mode == 0o600));
-            }
-        });
+        for [opening_script, open_path, closing_script] in scripts {
+            run_test(7, async |fixture| {
+                let root = AdminClient::new(&fixture.create_client(AUSTIN));
+                let other = root.with_credentials(Credentials::new(2, 2, Vec::new()));
+                run_script(&fixture, &root, "", "mkdir old/b; mkdir old/c; write old/b/f; chmod old 700; mv old a")
+                    .await;
+                let snapshot = root.create_snapshot("first", None).await.unwrap();
+                let restore = async || restore_path(&root, &snapshot, &split_path(path), ExistingNames::Replace).await;
+                run_script(&fixture, &root, "", "rm a/b/f").await;
+                assert_eq!(restore().await.restricted_paths, [""; 0]);
+                run_script(&fixture, &root, "", &format!("rm a/b/f; {opening_script}")).await;
+                let open_directory = other.resolve_path(open_path.as_bytes()).await.unwrap();
+                run_script(&fixture, &root, "", closing_script).await;
+                for _ in 0..2 {
+                    assert_eq!(restore().await.restricted_paths, [expected], "{opening_script}");
+                    assert!(other.lookup(open_directory, b"f").await.ok().is_none_or(|file| file.mode == 0o600));
+                }
+            });
+        }
     }
 }
 

@@ -58,8 +58,8 @@ impl NamespaceService {
             }
             SnapshotCall::ReadFiles { ref files, mask } => self.read_snapshot_files(shard, user, files, mask).await,
             SnapshotCall::ListLaterOwnerships { ref files } => self.list_later_ownerships(shard, user, files).await,
-            SnapshotCall::CheckReassignment { directory, timestamp } => {
-                self.check_access_reassignment(shard, user, directory, timestamp).await
+            SnapshotCall::GetAccessHistory { directory, timestamp } => {
+                self.read_access_history(shard, user, directory, timestamp).await
             }
         };
         result.map_err(|failure| match failure {

@@ -4,12 +4,12 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures_util::future::try_join_all;
+use futures_util::future::{try_join, try_join_all};
 use pandofs_crdt::{DirectoryRecord, FileKind, Inode, Ownership};
 use pandofs_protocol::limits::validate_name;
 use pandofs_protocol::{
-    AccessMask, Attributes, BATCH_BYTES, Error, MAX_BATCH_FILE_COUNT, NameHash, Reply, SnapshotInode, SnapshotPage,
-    count_xattr_bytes,
+    AccessHistory, AccessMask, Attributes, BATCH_BYTES, Error, MAX_BATCH_FILE_COUNT, NameHash, Reply, SnapshotInode,
+    SnapshotPage, count_xattr_bytes,
 };
 use pandofs_runtime::HashMap;
 use pandofs_store::{SiteHistory, SnapshotError, StoreError};
@@ -223,7 +223,7 @@ impl NamespaceService {
         Ok(Reply::Ownerships(ownerships))
     }
 
-    pub(super) async fn check_access_reassignment(
+    pub(super) async fn read_access_history(
         &self,
         shard: ShardId,
         user: &User,
@@ -233,7 +233,16 @@ impl NamespaceService {
         self.store.reads.wait_for_acknowledged(shard).await?;
         let is_reassigned =
             self.read_as_of(shard, user, timestamp, |reader| Ok(reader.has_reassigned_access(directory))).await?;
-        Ok(Reply::IsReassigned(is_reassigned))
+        let (history, key) = (self.get_site_history(), RowKey::Directory(directory).encode());
+        let earlier = history.get_as_of(ShardId::TOPOLOGY, key.clone(), timestamp);
+        let later = history.get_later_values(ShardId::TOPOLOGY, vec![key], timestamp, 0);
+        let (earlier, mut later) = try_join(earlier, later).await.map_err(convert_peer_error)?;
+        let find_last_move = |value: Option<Bytes>| {
+            let placement = decode_stored::<DirectoryRecord>(&value?).placements.pop()?;
+            placement.creation.is_none().then_some(placement.timestamp)
+        };
+        let is_moved = find_last_move(earlier) != find_last_move(later.pop().and_then(|values| values.live));
+        Ok(Reply::AccessHistory(AccessHistory { is_reassigned, is_moved }))
     }
 
     /// Returns the timestamp of `files`, whose home must be `shard`.

@@ -6,7 +6,9 @@ use std::rc::Rc;
 
 use bytes::Bytes;
 use pandofs_client::{Error, NamespaceError};
-use pandofs_protocol::{AttributeChanges, Call, Inode, NewEntry, Ownership, TimeUpdate, XattrMode, mode_bits};
+use pandofs_protocol::{
+    AccessHistory, AttributeChanges, Call, Inode, NewEntry, Ownership, TimeUpdate, XattrMode, mode_bits,
+};
 
 use super::files::have_equal_contents;
 use super::{ExistingNames, Target, TargetDirectory, TreeCopy};
@@ -44,12 +46,16 @@ impl TreeCopy<'_> {
         if target.source.get_live_inode().is_some_and(|inode| self.state.borrow().top_inode == Some(inode)) {
             return self.record_refusal(target, NamespaceError::MoveIntoDescendant.into());
         }
-        let mut was_open = false;
+        let (mut exposure, mut was_open) = (target.parent.exposure.clone(), false);
         let prepare = async {
             let sources = self.client.list_children(&target.source).await?;
             let later_ownerships = self.fetch_later_ownerships(sources.values()).await?;
-            let (guards, children) = self.select_guards(&mut target, &sources).await?;
-            was_open = self.was_directory_open(&target).await?;
+            let history = self.fetch_access_history(&target).await?;
+            if history.is_moved {
+                exposure = exposure.to_moved(Guards::new(self.client.get_credentials().uid));
+            }
+            let (guards, children) = self.select_guards(&mut target, &sources, &exposure.bypassed_barriers).await?;
+            was_open = history.is_reassigned && exposure.depends_on_barrier(target.source.attributes.get_ownership());
             Ok((self.prepare_directory(&target, &guards, children).await?, sources, later_ownerships, guards))
         };
         let (PreparedDirectory { inode, mut children, narrowed }, sources, later_ownerships, guards) =
@@ -60,23 +66,17 @@ impl TreeCopy<'_> {
             };
         self.change_state(|state| state.top_inode = state.top_inode.or(Some(inode)));
         let source_ownership = target.source.attributes.get_ownership();
-        let (mut bypassed_barriers, mut has_new_owner) =
-            (target.parent.bypassed_barriers.clone(), target.parent.has_new_owner);
+        let mut has_new_owner = target.parent.has_new_owner;
         if let Some((existing, narrowed)) = target.existing.as_ref().zip(narrowed) {
             has_new_owner |= narrowed.uid != existing.attributes.uid;
             was_open |= revokes_search(existing.attributes.get_ownership(), narrowed);
-            if was_open && !bypassed_barriers.contains(&source_ownership) {
-                bypassed_barriers.push(source_ownership);
-            }
         }
-        let stable_guards = target.parent.stable_guards.clone();
         let directory = Rc::new(TargetDirectory {
             parent: Some(target.parent.clone()),
             name: target.name.clone(),
             inode,
             guards: guards.with_guard(source_ownership),
-            stable_guards: if was_open { stable_guards } else { stable_guards.with_guard(source_ownership) },
-            bypassed_barriers,
+            exposure: exposure.enter_directory(source_ownership, was_open),
             has_new_owner,
             has_other_files: Cell::new(false),
         });
@@ -96,18 +96,21 @@ impl TreeCopy<'_> {
         });
     }
 
-    /// Whether the existing directory can have admitted a user since the snapshot whom its source excludes.
-    async fn was_directory_open(&self, Target { parent, source, existing, .. }: &Target) -> Result<bool, Error> {
-        let is_barrier = !parent.stable_guards.implies_search(source.attributes.get_ownership());
+    /// That of the existing directory. It has no change unless the source is private and in a snapshot.
+    async fn fetch_access_history(
+        &self,
+        Target { parent, source, existing, .. }: &Target,
+    ) -> Result<AccessHistory, Error> {
+        let is_needed = parent.exposure.needs_history(source.attributes.get_ownership());
         match existing
             .as_ref()
-            .filter(|existing| is_barrier && existing.is_directory())
+            .filter(|existing| is_needed && existing.is_directory())
             .zip(source.get_snapshot_reference())
         {
             Some((existing, source)) => {
-                self.client.is_access_reassigned(existing.attributes.inode, source.timestamp).await
+                self.client.fetch_access_history(existing.attributes.inode, source.timestamp).await
             }
-            None => Ok(false),
+            None => Ok(AccessHistory::default()),
         }
     }
 
@@ -117,9 +120,10 @@ impl TreeCopy<'_> {
         &self,
         target: &mut Target,
         sources: &BTreeMap<Bytes, TreeFile>,
+        bypassed_barriers: &[Ownership],
     ) -> Result<(Guards, Option<BTreeMap<Bytes, TreeFile>>), Error> {
         let parent = target.parent.clone();
-        let is_exposed = |existing: &&TreeFile| existing.is_directory() && !parent.bypassed_barriers.is_empty();
+        let is_exposed = |existing: &&TreeFile| existing.is_directory() && !bypassed_barriers.is_empty();
         let Some(existing) = target.existing.as_ref().filter(is_exposed) else {
             return Ok((parent.guards.clone(), None));
         };
@@ -130,7 +134,7 @@ impl TreeCopy<'_> {
             return Ok((parent.guards.clone(), Some(children)));
         }
         let no_guards = Guards::new(self.client.get_credentials().uid);
-        self.restrict_source(target, &no_guards, &parent.bypassed_barriers);
+        self.restrict_source(target, &no_guards, bypassed_barriers);
         Ok((no_guards, None))
     }
 

@@ -4,6 +4,7 @@
 //! its final owner and mode only after all that is below it.
 
 mod directories;
+mod exposure;
 mod files;
 mod placement;
 
@@ -19,6 +20,7 @@ use pandofs_protocol::{FileKind, Inode, Ownership};
 use serde::{Deserialize, Serialize};
 
 use self::directories::{FilledDirectory, is_disclosed};
+use self::exposure::Exposure;
 use super::CopySource;
 use super::access::Guards;
 use super::tree::{DIRECTORY_CONCURRENCY, LaterOwnerships, TreeFile};
@@ -56,11 +58,7 @@ struct TargetDirectory {
     name: Bytes,
     inode: Inode,
     guards: Guards,
-    /// Those of `guards` that have been in effect since the snapshot.
-    stable_guards: Guards,
-    /// The sources of this directory and those above it that exclude a user whom the directory can have admitted since the
-    /// snapshot. That user can still have an existing directory below them open.
-    bypassed_barriers: Vec<Ownership>,
+    exposure: Exposure,
     /// Whether this directory or one above it was taken from its owner.
     has_new_owner: bool,
     /// Whether it keeps a file which is not from the source, at any depth.
@@ -157,24 +155,21 @@ impl AdminClient {
         let guards =
             if name.is_empty() { Guards::new(self.get_credentials().uid) } else { self.fetch_guards(parent).await? };
         let is_in_place = path.is_some() && path == source_path;
-        let (mut stable_guards, mut bypassed_barriers) = (guards.clone(), Vec::new());
+        let (mut exposure, mut top_guards) = (Exposure::from_guards(guards.clone()), None);
         if let Some(reference) = file.get_snapshot_reference().filter(|_| is_in_place && !name.is_empty()) {
-            stable_guards = self.fetch_stable_guards(parent, reference.timestamp).await?;
-            bypassed_barriers.extend(former_barriers.into_iter().filter(|&each| !stable_guards.implies_search(each)));
+            let stable_guards = self.fetch_stable_guards(parent, reference.timestamp).await?;
+            exposure = Exposure::new(former_barriers, stable_guards.clone());
+            if existing.as_ref().is_none_or(|existing| !is_disclosed(&file, existing)) {
+                // A user who has the parent open still needs the permission to search that.
+                top_guards = Some(stable_guards.with_guard(self.fetch_ownership(parent).await?));
+            }
         }
-        // A user who has the parent open still needs the permission to search that.
-        let top_guards = match &existing {
-            _ if bypassed_barriers.is_empty() => None,
-            Some(existing) if is_disclosed(&file, existing) => None,
-            _ => Some(stable_guards.clone().with_guard(self.fetch_ownership(parent).await?)),
-        };
         let parent = Rc::new(TargetDirectory {
             parent: None,
             name: Bytes::new(),
             inode: parent,
             guards,
-            stable_guards,
-            bypassed_barriers,
+            exposure,
             has_new_owner: false,
             has_other_files: Cell::new(false),
         });
@@ -189,7 +184,7 @@ impl AdminClient {
         let mut top = Target { parent: parent.clone(), name, source: file, existing };
         copy.restrict_to_live(&mut top, &later_ownerships);
         copy.restrict_source(&mut top, &parent.guards, &barriers);
-        top_guards.iter().for_each(|guards| copy.restrict_source(&mut top, guards, &parent.bypassed_barriers));
+        top_guards.iter().for_each(|guards| copy.restrict_source(&mut top, guards, &parent.exposure.bypassed_barriers));
         copy.copy_all_entries(top).await;
         // The mode of a parent can deny the access to its children.
         while let Some((_, directories)) = copy.change_state(|state| state.filled.pop_last()) {

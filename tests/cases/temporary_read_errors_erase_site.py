@@ -56,4 +56,5 @@ def check_recovery(work_directory: Path) -> Result:
     return Result(is_equal, f"{is_equal=}, {run_counts=}, {problems=}")
 
 
-run_case(check_recovery, commands=["gcc", "diff"], needs_root=True)
+if __name__ == "__main__":
+    run_case(check_recovery, commands=["gcc", "diff"], needs_root=True)

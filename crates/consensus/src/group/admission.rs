@@ -86,6 +86,7 @@ impl Group {
 
     pub(super) fn restart_admission(&mut self) {
         self.forget_promotion();
+        self.mark_kept_log_incomplete();
         self.admission = Admission::default();
         self.raft.become_follower(self.raft.term, INVALID_ID);
         self.raft.get_messages_mut().clear();

@@ -2,7 +2,10 @@
 //!
 //! The log is useless without the table, so the replica starts like one with an empty disk. But it still knows its term, its
 //! vote and its last entry, so after the verification of any restart, it votes for a candidate that has that entry.
-//! One intact and current replica thus restores both others. That knowledge is lost if the process restarts again first.
+//! One intact and current replica thus restores both others.
+//!
+//! The log stays on the disk until a leader offers the shard, because a failed read can be temporary and can hit all replicas. Until
+//! then the replica acknowledges nothing, and votes as it would with that log. So a later process that reads the table continues with both.
 
 use pandofs_runtime::probe;
 use pandofs_storage::Table;
@@ -13,7 +16,17 @@ use super::install::Install;
 use super::verification::Verification;
 use super::{Group, GroupLog};
 use crate::message::EntryId;
-use crate::wal::{HardState, LogChange, Record, Wal};
+use crate::wal::{HardState, LogChange, Wal};
+
+/// The stored log of a replica without a table, which Raft does not see.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) struct KeptLog {
+    pub first_segment: u64,
+    pub last_index: u64,
+    commit_index: u64,
+    /// Whether it has all that the replica has acknowledged.
+    pub is_complete: bool,
+}
 
 impl Group {
     pub fn recover_without_table(
@@ -27,14 +40,28 @@ impl Group {
         probe!("consensus.damaged_table_rebuilt");
         let (previous, last_entry) = (wal.get_state(shard), wal.find_last_entry(shard));
         let state = HardState { term: previous.term, vote: previous.vote, ..HardState::default() };
-        let discard_position = wal.append_record(Record { shard, state, change: LogChange::Discard });
-        let mut group = Self::recover(shard, placement, rank, (table, EntryId::default(), GroupLog::default()), wal)
-            .expect("an empty log has no gap");
-        group.install = Some(Install::await_leader(discard_position));
+        let mut group = Self::new(shard, placement, rank, (table, EntryId::default(), GroupLog::default()), state);
+        group.install = Some(Install::await_leader(KeptLog {
+            first_segment: wal.get_first_segment(),
+            last_index: last_entry.map_or(0, |last| last.index),
+            commit_index: previous.commit_index,
+            is_complete: previous.is_voter && last_entry.is_some() && rank < REPLICA_COUNT,
+        }));
         if let Some(target) = last_entry.filter(|_| previous.is_voter && rank < REPLICA_COUNT) {
             group.admission = Admission::CatchingUp { target, is_incomplete: Default::default() };
             group.verification = Some(Verification::default());
         }
+        group.write_record(LogChange::None, wal);
         group
+    }
+
+    /// The state that describes the stored log.
+    pub(super) fn get_stored_state(&self) -> HardState {
+        let state = self.get_hard_state();
+        self.get_kept_log().map_or(state, |log| HardState {
+            commit_index: log.commit_index,
+            is_voter: log.is_complete,
+            ..state
+        })
     }
 }

@@ -5,7 +5,8 @@
 //!
 //! | Phase | Table | After a crash |
 //! |---|---|---|
-//! | Damaged: the table is unreadable, and no leader has offered its rows yet | Unchanged | The same |
+//! | Damaged: the table is unreadable, and no leader has offered its rows yet | Unchanged | The same, with the log |
+//! | Emptying: the removal of that log is being written, because a leader sends its own from the start | Unchanged | The same, with or without the log |
 //! | Discarding: the removal of the log is being written | Unchanged | The old table, with or without the log |
 //! | Receiving | Cleared, then filled, and marked as partial | The old table or an empty one, without a log |
 //! | Finishing: waits for a checkpoint | Complete | The same, or the new table |
@@ -14,6 +15,7 @@
 
 use pandofs_runtime::probe;
 
+use super::damage::KeptLog;
 use super::retention::TableState;
 use super::{EXTRA_ID, Group, GroupLog, RaftCore, get_replicated_keys};
 use crate::message::{EntryId, SnapshotReply, SnapshotRequest, SnapshotStep};
@@ -27,21 +29,39 @@ pub struct Install {
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Phase {
-    Damaged { discard_position: Option<u64> },
+    Damaged(KeptLog),
+    Emptying { position: Option<u64> },
     Discarding { position: u64 },
     Receiving { page_count: u64 },
     Finishing,
 }
 
 impl Install {
-    /// For a damaged table, whose log is discarded at `discard_position`.
-    pub(super) fn await_leader(discard_position: u64) -> Self {
-        let phase = Phase::Damaged { discard_position: Some(discard_position) };
-        Self { transfer_id: 0, applied: EntryId::default(), phase }
+    /// For a damaged table.
+    pub(super) fn await_leader(log: KeptLog) -> Self {
+        Self { transfer_id: 0, applied: EntryId::default(), phase: Phase::Damaged(log) }
     }
 }
 
 impl Group {
+    pub(super) fn get_kept_log(&self) -> Option<KeptLog> {
+        if let Phase::Damaged(log) = self.install.as_ref()?.phase { Some(log) } else { None }
+    }
+
+    pub(super) fn mark_kept_log_incomplete(&mut self) {
+        if let Some(Install { phase: Phase::Damaged(log), .. }) = &mut self.install {
+            log.is_complete = false;
+        }
+    }
+
+    pub(super) fn discard_kept_log_if_due(&mut self, wal: &mut Wal) {
+        if let Some(install) = self.install.take_if(|install| install.phase == Phase::Emptying { position: None }) {
+            self.write_record(LogChange::Discard, wal);
+            self.install =
+                Some(Install { phase: Phase::Emptying { position: Some(self.recorded_position) }, ..install });
+        }
+    }
+
     /// Every step is idempotent. Without `has_capacity`, rows are not accepted.
     pub fn handle_snapshot_request(
         &mut self,
@@ -98,7 +118,7 @@ impl Group {
     fn begin_install(&mut self, transfer_id: u64, applied: EntryId, wal: &mut Wal) {
         tracing::info!("receiving a snapshot of {} at index {}", self.shard, applied.index);
         probe!("consensus.snapshot_restarted" if self.install.is_some());
-        if self.install.is_none() {
+        if self.install.take().is_none() {
             TableState::Applied(self.applied).store(&self.table);
         }
         self.is_rebuilding = true;
@@ -121,8 +141,11 @@ impl Group {
     }
 
     pub(super) fn continue_install(&mut self, durable_position: u64) {
-        if let Some(Install { phase: Phase::Damaged { discard_position }, .. }) = &mut self.install {
-            discard_position.take_if(|position| *position <= durable_position);
+        if let Some(Install { phase, .. }) = &mut self.install
+            && matches!(*phase, Phase::Emptying { position: Some(position) } if position <= durable_position)
+        {
+            *phase = Phase::Finishing;
+            self.table.clear();
         }
         if let Some(Install { phase, .. }) = &mut self.install
             && matches!(*phase, Phase::Discarding { position } if position <= durable_position)
@@ -150,12 +173,15 @@ impl Group {
     /// Prepares for a leader that sends its log from the start. Returns false if that is not possible yet: the cleared
     /// table must be durable first, like an empty snapshot, or a crash would discard the new log with the old table.
     pub(super) fn abort_install(&mut self) -> bool {
-        if let Some(install) = &mut self.install
-            && matches!(install.phase, Phase::Receiving { .. } | Phase::Damaged { discard_position: None })
-        {
-            *install = Install { transfer_id: 0, applied: EntryId::default(), phase: Phase::Finishing };
-            self.table.clear();
+        let Some(install) = &mut self.install else { return true };
+        match install.phase {
+            Phase::Damaged(_) => install.phase = Phase::Emptying { position: None },
+            Phase::Receiving { .. } => {
+                *install = Install { transfer_id: 0, applied: EntryId::default(), phase: Phase::Finishing };
+                self.table.clear();
+            }
+            _ => {}
         }
-        self.install.is_none()
+        false
     }
 }

@@ -177,7 +177,27 @@ impl Group {
         let is_attached = log.attach_table(applied);
         let log = if is_attached { log } else { GroupLog::new(applied) };
         let has_stale_entries = !is_attached && wal.find_last_entry(shard).is_some_and(|last| last != applied);
-        let mut group = Self {
+        let mut group = Self { recorded_state, ..Self::new(shard, placement, rank, (table, applied, log), state) };
+        if state.commit_index > group.get_last_entry().index {
+            return Err(report_gap(state.commit_index));
+        }
+        if has_stale_entries {
+            group.write_record(LogChange::Discard, wal);
+        } else if !group.is_verified() {
+            // Each peer that this process asks then knows a position above that of any copy of the stopped node.
+            group.write_record(LogChange::None, wal);
+        }
+        Ok(group)
+    }
+
+    fn new(
+        shard: ShardId,
+        placement: Placement,
+        rank: usize,
+        (table, applied, log): (Table, EntryId, GroupLog),
+        state: HardState,
+    ) -> Self {
+        Self {
             shard,
             placement,
             raft: RaftCore::new(get_id(rank), log, state, applied.index),
@@ -185,7 +205,7 @@ impl Group {
             applied,
             needs_load: true,
             has_backlog: false,
-            recorded_state,
+            recorded_state: state,
             recorded_position: 0,
             unsynced_vote_position: None,
             unsynced_appends: VecDeque::new(),
@@ -217,17 +237,7 @@ impl Group {
             replicated_index: 0,
             unreplicated_ticks: 0,
             is_fetching: false,
-        };
-        if state.commit_index > group.get_last_entry().index {
-            return Err(report_gap(state.commit_index));
         }
-        if has_stale_entries {
-            group.write_record(LogChange::Discard, wal);
-        } else if !group.is_verified() {
-            // Each peer that this process asks then knows a position above that of any copy of the stopped node.
-            group.write_record(LogChange::None, wal);
-        }
-        Ok(group)
     }
 
     pub fn get_log(&self) -> &GroupLog {
@@ -301,7 +311,7 @@ impl Group {
             can_admit_successor: self.is_voter() && self.learner_session.is_some(),
             generation: self.placement.get_generation(),
             ready_learner_index: self.find_ready_learner(),
-            last_index: self.raft.raft_log.last_index(),
+            last_index: self.get_kept_log().map_or(self.raft.raft_log.last_index(), |log| log.last_index),
             commit_index: self.raft.raft_log.committed,
             applied_index: self.applied.index,
             load,
@@ -346,7 +356,7 @@ impl Group {
 
     fn write_record(&mut self, change: LogChange, wal: &mut Wal) {
         let has_new_vote = self.has_unrecorded_vote();
-        self.recorded_state = self.get_hard_state();
+        self.recorded_state = self.get_stored_state();
         self.recorded_position = wal.append_record(Record { shard: self.shard, state: self.recorded_state, change });
         if has_new_vote {
             self.unsynced_vote_position = Some(self.recorded_position);
@@ -370,6 +380,7 @@ impl Group {
     /// Moves the changes since the last turn to `wal`, the messages to `peers`, and new snapshots to `transfers`.
     pub fn flush_output(&mut self, now: Duration, wal: &mut Wal, peers: &mut Peers, transfers: &mut Vec<Transfer>) {
         self.flush_leadership();
+        self.discard_kept_log_if_due(wal);
         self.promote_if_caught_up();
         self.verify_if_caught_up();
         let unstable = self.raft.raft_log.unstable_entries();
@@ -378,7 +389,7 @@ impl Group {
             self.write_entries(first.index, unstable.iter().map(Entry::from_raft).collect(), wal);
             self.raft.mark_stable(last);
             self.unsynced_appends.push_back((self.recorded_position, last));
-        } else if (HardState { commit_index: self.recorded_state.commit_index, ..self.get_hard_state() })
+        } else if (HardState { commit_index: self.recorded_state.commit_index, ..self.get_stored_state() })
             != self.recorded_state
         {
             self.write_record(LogChange::None, wal);

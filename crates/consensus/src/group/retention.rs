@@ -83,6 +83,9 @@ impl Group {
     /// needs. No entries before `first_segment` are kept for an unreachable follower, and none before
     /// `first_catch_up_segment` for a reachable one.
     pub fn trim_log(&mut self, first_segment: u64, first_catch_up_segment: u64) -> Option<u64> {
+        if let Some(log) = self.get_kept_log() {
+            return Some(log.first_segment);
+        }
         let (log, fetched_index) = (self.get_log(), self.get_reachable_replicated_index());
         let catch_up_index = self.find_failover_index().map_or(fetched_index, |index| index.min(fetched_index));
         let last_index = (self.checkpointed_index.min(self.raft.raft_log.persisted))

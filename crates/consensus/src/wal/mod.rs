@@ -150,6 +150,10 @@ impl Wal {
         self.batch_segment
     }
 
+    pub fn get_first_segment(&self) -> u64 {
+        self.batch.first_segment
+    }
+
     pub fn get_state(&self, shard: ShardId) -> HardState {
         self.states.get(&shard).copied().unwrap_or_default()
     }

@@ -4,15 +4,15 @@
 //! |---|---|
 //! | `manifest` | the format version as a little-endian `u32`, the encoded [`Manifest`], checksum |
 //! | `N.run` | see `run` |
-//! | `N.damaged` | empty; the table of shard `N` is corrupt, or has a bad sector |
-//! | `N.unreadable` | empty; the device has failed a read of that table, so the next process verifies it |
+//! | `N.damaged` | empty; the table of shard `N` is corrupt |
+//! | `N.unreadable` | empty; the device has failed a read of that table, so each later process verifies it until that succeeds |
 //!
 //! A run file is durable before a manifest refers to it, and is deleted only after a durable manifest has ceased to.
 //! Neither its name nor its inode is reused, so a file-by-file copy of an open database has each run of its manifest either
 //! unchanged, or incomplete and therefore damaged.
 //!
 //! A damaged table reads as empty. Its runs stay on the disk until a checkpoint clears it, which its owner does only once
-//! it has a source for the rows. The outage of a device is no damage, because it can hit all replicas: the engine then does not open.
+//! it has a source for the rows. A table that the device cannot read counts as damaged only in that process. The outage of a device is no damage, because it can hit all replicas: the engine then does not open.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -30,7 +30,7 @@ use crate::lsm::family::Family;
 use crate::lsm::history_view::{Installation, StampSummary};
 use crate::lsm::run::Run;
 use crate::lsm::run_writer::NewRun;
-use crate::lsm::tables::Tables;
+use crate::lsm::tables::{DamagedTable, Tables};
 use crate::{DiscardedRanges, EngineReader, RETENTION_KEY, Retention};
 
 const VERSION: u32 = 2;
@@ -182,7 +182,7 @@ impl Directory {
     fn load_tables(&self, manifest: Manifest, shards: &[ShardId]) -> io::Result<Tables> {
         let Manifest { run_ids, discarded, installations } = manifest;
         let mut tables = Tables { discarded, ..Tables::default() };
-        let names = BTreeSet::from_iter(self.disk.list_files()?);
+        let (names, mut unreadable_shards) = (BTreeSet::from_iter(self.disk.list_files()?), BTreeSet::new());
         for (&family, ids) in &run_ids {
             // The family of the rows precedes that of their history.
             let row_runs = tables.get_runs(Family { keys: family.keys.get_row_family(), ..family });
@@ -205,18 +205,33 @@ impl Directory {
                 Ok(view.map_or(run, Arc::new))
             };
             match ids.iter().map(load_run).collect() {
+                Err(error) if is_device_error(&error) => {
+                    self.mark_unreadable(family.shard, &error)?;
+                    unreadable_shards.insert(family.shard);
+                }
                 Err(error) if is_damage(&error) => self.mark_damaged(family.shard, &error)?,
                 runs => _ = tables.runs.insert(family, runs?),
             }
         }
-        let unreadable_names = shards.iter().map(|&shard| get_unreadable_marker_name(shard));
-        unreadable_names.filter(|name| names.contains(name)).for_each(|name| remove_file(&*self.disk, &name));
+        let verified_shards = shards.iter().copied().filter(|shard| !unreadable_shards.contains(shard));
+        verified_shards
+            .map(get_unreadable_marker_name)
+            .filter(|name| names.contains(name))
+            .for_each(|name| remove_file(&*self.disk, &name));
         let names = BTreeSet::from_iter(self.disk.list_files()?);
         let shards = shards.iter().copied().chain(run_ids.keys().map(|family| family.shard));
-        for shard in shards.filter(|&shard| names.contains(&get_marker_name(shard))) {
+        let is_damaged =
+            |shard: &ShardId| unreadable_shards.contains(shard) || names.contains(&get_marker_name(*shard));
+        for shard in BTreeSet::from_iter(shards.filter(is_damaged)) {
             let families = run_ids.iter().filter(|(family, _)| family.shard == shard);
+            let ids = families.clone().flat_map(|(_, ids)| ids);
+            let table = DamagedTable {
+                run_ids: families.map(|(&family, ids)| (family, ids.clone())).collect(),
+                discarded: tables.discarded.get(&shard).cloned(),
+                installations: ids.filter_map(|id| Some((*id, *installations.get(id)?))).collect(),
+            };
             tables.clear_table(shard);
-            tables.damaged.insert(shard, families.map(|(&family, ids)| (family, ids.clone())).collect());
+            tables.damaged.insert(shard, table);
         }
         Ok(tables)
     }
@@ -293,7 +308,7 @@ impl Directory {
         drop(commit_guard);
         // A snapshot keeps reading a deleted run through its open file.
         let replaced_ids = previous.iter_runs().map(|run| &run.id).filter(|id| !live_ids.contains(id));
-        let repaired_ids = repaired.iter().flat_map(|(_, families)| families.values().flatten());
+        let repaired_ids = repaired.iter().flat_map(|(_, table)| table.run_ids.values().flatten());
         BTreeSet::from_iter(replaced_ids.chain(repaired_ids))
             .iter()
             .for_each(|id| remove_file(&*self.disk, &id.to_string()));
@@ -321,10 +336,14 @@ impl Directory {
 fn encode_manifest(tables: &Tables) -> Vec<u8> {
     let list_ids = |runs: &[Arc<Run>]| runs.iter().map(|run| run.id).collect();
     let run_ids = tables.runs.iter().map(|(&family, runs)| (family, list_ids(runs)));
-    let run_ids = run_ids.chain(tables.damaged.values().flat_map(BTreeMap::clone)).collect();
     let installations =
         tables.iter_runs().filter_map(|run| Some((run.id, run.history_view.as_ref()?.get_installation()?))).collect();
-    let manifest = Manifest { run_ids, discarded: tables.discarded.clone(), installations };
+    let mut manifest = Manifest { run_ids: run_ids.collect(), discarded: tables.discarded.clone(), installations };
+    for (shard, DamagedTable { run_ids, discarded, installations }) in tables.damaged.clone() {
+        manifest.run_ids.extend(run_ids);
+        manifest.discarded.extend(discarded.map(|ranges| (shard, ranges)));
+        manifest.installations.extend(installations);
+    }
     let mut bytes = [&VERSION.to_le_bytes()[..], &encode(&manifest)].concat();
     append_checksum(&mut bytes, 0);
     bytes

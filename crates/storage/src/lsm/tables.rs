@@ -15,6 +15,7 @@ use crate::lsm::directory::RunId;
 use crate::lsm::family::{Family, KeyFamily, LOG_TAG};
 use crate::lsm::filter::{FilterProbe, PrefixHash};
 use crate::lsm::history_view::HistoryView;
+use crate::lsm::history_view::Installation;
 use crate::lsm::run::Run;
 use crate::{DiscardedRanges, EngineReader, HistoryKey, KeyHead, KeyRange, RowVisitor};
 
@@ -28,8 +29,15 @@ pub(crate) struct Tables {
     /// Newest first. A replaced run stays readable while it is referenced.
     pub runs: BTreeMap<Family, Vec<Arc<Run>>>,
     pub discarded: BTreeMap<ShardId, DiscardedRanges>,
-    /// The unreadable runs of each damaged table.
-    pub damaged: BTreeMap<ShardId, BTreeMap<Family, Vec<RunId>>>,
+    pub damaged: BTreeMap<ShardId, DamagedTable>,
+}
+
+/// What the manifest keeps of a table that reads as empty, so that a later process can open it if the device recovers.
+#[derive(Clone, Default)]
+pub(crate) struct DamagedTable {
+    pub run_ids: BTreeMap<Family, Vec<RunId>>,
+    pub discarded: Option<DiscardedRanges>,
+    pub installations: BTreeMap<RunId, Installation>,
 }
 
 impl Tables {

@@ -21,7 +21,9 @@ def run_on_nodes(cluster: Cluster, command: str, nodes: Sequence[str]) -> None:
         cluster.run_dev(command, node)
 
 
-def check_restored_shard(work_directory: Path, is_alone: bool = False, mount_count: int = 1, is_mount_idle: bool = False) -> Result:
+def check_restored_shard(
+    work_directory: Path, is_alone: bool = False, mount_count: int = 1, is_mount_idle: bool = False, is_mount_ended: bool = False
+) -> Result:
     cluster = Cluster(work_directory, f"--sites 2 --nodes 9 --shards 2 --wan none --mounts {mount_count}")
     result = cluster.get_mount("austin", mount_count - 1) / "result"
     austin, munich = cluster.get_mount("austin"), cluster.get_mount("munich")
@@ -35,6 +37,8 @@ def check_restored_shard(work_directory: Path, is_alone: bool = False, mount_cou
         run_on_nodes(cluster, "node kill", MARKER_SHARD_NODES if is_switching else [])
         result.write_text("result")
         inode = result.stat().st_ino
+        if is_mount_ended:
+            run_command("fusermount3", "-u", result.parent)
         if is_switching:
             run_on_nodes(cluster, "node kill", ROOT_SHARD_NODES)
             run_on_nodes(cluster, "node start", MARKER_SHARD_NODES)

@@ -135,6 +135,9 @@ impl NamespaceService {
         let credentials = body.call.get_only_version().map_or(body.credentials, |version| version.credentials.clone());
         let user = User::new(credentials, caller.role).with_handle_accesses(handle_accesses).with_holder(body.holder);
         let user = user.with_min_file_time(body.min_file_time);
+        if let Some(receipts) = body.receipts.as_deref().filter(|receipts| !receipts.is_empty()) {
+            self.store.shards.accept_receipts(shard, receipts)?;
+        }
         let start_time = self.store.router.runtime.get_monotonic_time();
         let mut response = match (body.request_id, &body.cache) {
             (_, &Some(CacheRequest::Read { session, is_under_lease })) if body.call.can_lease() => {
@@ -142,7 +145,6 @@ impl NamespaceService {
             }
             _ if !body.call.is_mutation() => Box::pin(self.serve_query(shard, &user, &body.call)).await,
             (Some(request_id), cache) => {
-                self.store.shards.accept_receipts(shard, body.receipts.as_deref().unwrap_or_default())?;
                 self.prefer_reachable_links(shard, &user, &body.call).await?;
                 let response =
                     self.serve_mutation(shard, &user, request_id, &body.call, cache.as_ref(), validity).await;

@@ -27,7 +27,7 @@ pub struct Request {
     pub tokens: Vec<InodeToken>,
     /// Leases the file of the reply.
     pub handle_ticket: Option<HandleTicket>,
-    /// Asks for [`Response::WithReceipt`](crate::Response::WithReceipt). A mutation passes on those of earlier responses.
+    /// Asks for [`Response::WithReceipt`](crate::Response::WithReceipt). A mutation passes on those of earlier responses, and so does an idle client.
     pub receipts: Option<Vec<CommitReceipt>>,
     /// A call waits for no delegation of its own holder, and sends that no recall.
     pub holder: Option<HolderId>,

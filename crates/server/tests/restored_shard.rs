@@ -119,6 +119,24 @@ fn a_change_that_depends_on_a_lost_commit_never_leaves_its_site() {
 }
 
 #[test]
+fn an_idle_client_reveals_the_loss_of_its_last_commit() {
+    for is_restored in [false, true] {
+        Simulation::run(1, async |simulation| {
+            let setup = Setup::start(simulation).await;
+            let client = create_client(&setup.cluster, AUSTIN);
+            for poller in setup.cluster.administrator.list_replicas(AUSTIN, ShardId::TOPOLOGY) {
+                simulation.isolate_node(poller);
+            }
+            client.set_attributes(setup.result, create_changes()).await.unwrap();
+            setup.kill_shard();
+            setup.restart_shard(is_restored).await;
+            simulation.heal_network();
+            assert_eq!(setup.get_outcome().await, (is_restored, false));
+        });
+    }
+}
+
+#[test]
 fn a_change_that_depends_on_a_commit_of_a_restarted_shard_is_replicated() {
     check_dependent_change(false);
 }

@@ -14,7 +14,10 @@ client makes its change after the restore.
 **Rejected.** Adding the client's timestamps to the vector of the polls: a wrong value would get the site refused for good. A receipt has a keyed hash
 of its issuer instead. Keeping one receipt for each shard: one from after the restore would replace the evidence.
 
-**Remains.** If no client that holds the receipt changes anything, no other disk has a trace of the commit (`restored_shard_loses_write_of_idle_mount`,
+**Idle clients.** A client that made no further change kept its receipt to itself (`restored_shard_loses_write_of_idle_mount`). It now sends it to the topology shard after
+a second without a mutation, and repeats that until a leader answers. That costs one call and one log command for each pause. The loss is then noticed, although another mount's change can have left by then.
+
+**Remains.** If the client ends first, no other disk has a trace of the commit (`restored_shard_loses_write_of_ended_mount`,
 expected to fail). Only a commit that waits for a second shard would leave one, and it would fail whenever its shard runs alone. By reading the code, a reply
 has no receipt for rows that its leader has read from another shard.
 

@@ -116,7 +116,7 @@ pub(crate) struct Connection {
     pub tokens: TokenTable,
     pub holder: Cell<HolderId>,
     pub file_clock: Arc<FileClock>,
-    receipts: ReceiptTable,
+    receipts: Rc<ReceiptTable>,
     slots: Rc<SlotPool>,
     permits: CallPermits,
     split_directories: RefCell<InodeCache<()>>,
@@ -133,7 +133,7 @@ impl Connection {
             site,
             cache: OnceCell::new(),
             tokens: TokenTable::default(),
-            receipts: ReceiptTable::default(),
+            receipts: Rc::default(),
             slots: SlotPool::new(client_id),
             holder: Cell::new(HolderId(client_id)),
             file_clock: Arc::new(FileClock::new(runtime.get_wall_time(), runtime.get_monotonic_time())),
@@ -396,8 +396,9 @@ impl Connection {
         let response = self.tokens.take_tokens(response);
         if let Some(receipt) = receipt {
             self.receipts.add_receipt(receipt);
-            if matches!(response, Response::Reply(_) | Response::Leased(Ok(_), _)) {
-                self.receipts.mark_recorded(call.request.receipts.as_deref().unwrap_or_default(), receipt);
+            if call.slot.is_some() && matches!(response, Response::Reply(_) | Response::Leased(Ok(_), _)) {
+                let receipts = call.request.receipts.as_deref().unwrap_or_default();
+                self.receipts.record_mutation((&self.router, self.site), receipts, receipt);
             }
         }
         response

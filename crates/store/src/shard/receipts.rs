@@ -1,6 +1,7 @@
 //! Detects the loss of a commit on which a client's change of another shard depends, even if no poll has spread it.
 //!
 //! Each reply carries a [`CommitReceipt`], which the client passes on with its next change. That shard logs it ahead of the change.
+//! A client that makes none sends it to the topology shard.
 //! Once the issuing term has ended, it moves its watermark only after the issuer has confirmed that it still has the commit.
 //!
 //! A receipt has a keyed hash, because a client must not be able to get its site refused.

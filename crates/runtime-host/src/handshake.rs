@@ -10,6 +10,7 @@
 //!
 //! Once the [`ProtocolGate`] is open, nodes of the previous version are refused, and its clients are still served. A node then
 //! announces only the newest version as a dialer, and to each dialer that speaks it. That opens the gate of the other end.
+//! It still dials a retired site with both.
 //!
 //! The layouts may differ in their last added sites, so that processes can be restarted one at a time when a site is
 //! added. A node of a site that the acceptor does not know is refused.
@@ -109,7 +110,7 @@ impl Handshaker {
         let mut stream = self.connector.connect(get_server_name(Role::Node(node)), socket).await?.into();
         self.get_peer_certificate(&stream).check_revocation()?;
         let revoked_count = self.revocations.get_list().get_serials().len();
-        let versions = if self.protocol_gate.is_open() { UPGRADED_VERSIONS } else { PROTOCOL_VERSIONS };
+        let versions = if self.protocol_gate.is_open_for(node.site) { UPGRADED_VERSIONS } else { PROTOCOL_VERSIONS };
         let greeting = (self.role, &self.layout_hashes, loop_index, revoked_count, is_bulk);
         write_greeting(&mut stream, versions.clone(), &greeting, &[]).await?;
         let (peer_versions, (refusal, list_bytes)) =

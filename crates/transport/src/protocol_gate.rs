@@ -5,14 +5,15 @@
 //!
 //! The query is a request without payload on [`Service::SiteMap`], which version 4 rejects. The reply is the state of the gate.
 
-use std::sync::Arc;
+use std::collections::BTreeSet;
+use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use bytes::Bytes;
 use pandofs_runtime::codec::decode;
 use tokio::sync::SetOnce;
 
-use crate::{LoopAddress, Network, Service};
+use crate::{LoopAddress, Network, Service, SiteId};
 
 /// A version covers the frames and the messages of all services. `docs/formats.md` has the rules for a new one.
 pub const NEWEST_PROTOCOL_VERSION: u16 = 5;
@@ -20,24 +21,37 @@ const QUERY_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// Clones share their state, also between threads.
 #[derive(Clone, Debug, Default)]
-pub struct ProtocolGate(Arc<SetOnce<()>>);
+pub struct ProtocolGate {
+    opening: Arc<SetOnce<()>>,
+    retired_sites: Arc<Mutex<BTreeSet<SiteId>>>,
+}
 
 impl ProtocolGate {
     pub fn create_open() -> Self {
-        Self(Arc::new(SetOnce::new_with(Some(()))))
+        Self { opening: Arc::new(SetOnce::new_with(Some(()))), ..Self::default() }
     }
 
     pub fn is_open(&self) -> bool {
-        self.0.initialized()
+        self.opening.initialized()
     }
 
     /// The caller has evidence that no node of an earlier version is part of the cluster.
     pub fn open(&self) {
-        let _ = self.0.set(());
+        let _ = self.opening.set(());
     }
 
     pub async fn wait_until_open(&self) {
-        self.0.wait().await;
+        self.opening.wait().await;
+    }
+
+    /// The gate opens without a retired `site`, whose nodes must still hear of their retirement in the previous version.
+    pub fn add_retired_site(&self, site: SiteId) {
+        self.retired_sites.lock().expect("no holder panics").insert(site);
+    }
+
+    /// Whether the nodes of `site` must speak the newest version.
+    pub fn is_open_for(&self, site: SiteId) -> bool {
+        self.is_open() && !self.retired_sites.lock().expect("no holder panics").contains(&site)
     }
 }
 

@@ -219,6 +219,9 @@ impl Replication {
             let (change_count, now) = (self.gossip.borrow().change_count, runtime.get_monotonic_time());
             if change_count != sent_change_count || now - sent_at >= HEARTBEAT_INTERVAL {
                 (sent_change_count, sent_at) = (change_count, now);
+                if self.gossip.borrow().get_position(self.shards.site).retirements.get(peer).is_some() {
+                    self.shards.router.network.get_protocol_gate().add_retired_site(peer);
+                }
                 let request =
                     PeerRequest::Gossip { sender: self.shards.site, reports: self.gossip.borrow().reports.clone() };
                 let (this, timeout) = (self.clone(), self.extend_timeout(peer, CALL_TIMEOUT));

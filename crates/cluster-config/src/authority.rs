@@ -206,7 +206,8 @@ impl<'a> Authority<'a> {
         }
         let authority_path = self.cluster.get_pem_path(AUTHORITY_NAME, "pem");
         copy_file(&authority_path, &get_output_path(AUTHORITY_NAME, "pem"), PUBLIC_MODE)?;
-        if !revoked.get_serials().is_empty() {
+        // A copy of the export must also replace the list of a former authority.
+        if !revoked.get_serials().is_empty() || !RevocationList::has_file(&certificate_directory) {
             revoked.write_file(&certificate_directory)?;
         }
         let cluster_file = self.cluster.get_path().join(CLUSTER_FILE_NAME);

@@ -5,7 +5,7 @@
 //! | `cluster.toml` | The cluster file |
 //! | `certificates/authority.pem` | The certificate that signs all others |
 //! | `certificates/ROLE.pem`, `ROLE.key` | For `administrator`, `client`, `client-root-trusted` or `node-NODE` |
-//! | `certificates/revocations.crl` | The revocation list, if there is one |
+//! | `certificates/revocations.crl` | The revocation list. It is empty or absent if nothing is revoked |
 //!
 //! The directory that `initialize` creates also holds the files of the [`Authority`].
 

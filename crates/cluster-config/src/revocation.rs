@@ -50,6 +50,10 @@ impl RevocationList {
         self.serials.len() > other.serials.len() && self.serials.is_superset(&other.serials)
     }
 
+    pub(crate) fn has_file(directory: &Path) -> bool {
+        directory.join(FILE_NAME).exists()
+    }
+
     /// Durably replaces the list that [`ClusterDirectory::load_revocation_file`] finds in `directory`.
     pub fn write_file(&self, directory: &Path) -> Result<(), ClusterError> {
         replace_file(&directory.join(FILE_NAME), &self.der, PUBLIC_MODE)

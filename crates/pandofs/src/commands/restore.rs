@@ -2,7 +2,7 @@
 
 use std::path::PathBuf;
 
-use anyhow::Result;
+use anyhow::{Result, bail};
 use clap::Subcommand;
 use pandofs_server::adopt_data_directory;
 
@@ -52,6 +52,14 @@ impl RestoreCommand {
             Self::Node { cluster, names } => {
                 let cluster = cluster.load()?;
                 let nodes = names.iter().map(|name| cluster.find_node(name)).collect::<Result<Vec<_>, _>>()?;
+                if let Some(&node) = nodes.iter().find(|&&node| cluster.get_config().is_replaced(node)) {
+                    let name = cluster.get_node_name(node);
+                    bail!(
+                        "the cluster file gives the addresses of {name} to a later node, so nothing would connect to {name}. If the \
+                         backup precedes the removal of {name}, delete the `added_nodes` entries that are newer than the backup from \
+                         the cluster file, and export the directories again. Otherwise do not restore {name}"
+                    );
+                }
                 nodes.into_iter().try_for_each(|node| {
                     adopt_data_directory(&cluster, node)?;
                     print_line(format_args!("{} belongs to the restored cluster.", cluster.get_node_name(node)))

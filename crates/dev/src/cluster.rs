@@ -90,8 +90,7 @@ impl DevCluster {
             NodeAction::Wipe => {
                 ensure!(process.is_none(), "node {name} is running; stop it first with `pandofs dev node kill`");
                 let path = get_data_directory(&self.directory, name);
-                let result = fs::create_dir_all(&path).and_then(|()| fs::remove_dir_all(&path));
-                result.and_then(|()| fs::create_dir(&path)).with_context(|| format!("cannot empty {path:?}"))?;
+                empty_directory(&path).with_context(|| format!("cannot empty {path:?}"))?;
             }
         }
         state.save(&self.directory)
@@ -169,4 +168,13 @@ fn check_distinct(mut site_names: Vec<&str>) -> Result<(), UsageError> {
         Some(pair) => Err(UsageError(format!("site {:?} is named more than once", pair[0]))),
         None => Ok(()),
     }
+}
+
+/// Keeps the directory itself, which can be a mount point, and creates it if it is absent.
+fn empty_directory(path: &Path) -> std::io::Result<()> {
+    fs::create_dir_all(path)?;
+    fs::read_dir(path)?.try_for_each(|entry| {
+        let entry = entry?;
+        if entry.file_type()?.is_dir() { fs::remove_dir_all(entry.path()) } else { fs::remove_file(entry.path()) }
+    })
 }

@@ -420,8 +420,9 @@ fn list_unfinished_retirements(sites: &[SiteReport]) -> impl Iterator<Item = Pro
 
 fn find_held_writes(site: &SiteReport) -> Option<Problem> {
     let (name, awaited) = (&site.name, format_names(site.awaited_sites.as_ref().filter(|names| !names.is_empty())?));
-    let description =
-        format!("restarted, and cannot rule out that it was restored from a backup, so its writes wait for {awaited}");
+    let description = format!(
+        "cannot rule out that it was restored from a backup or created before, so its writes wait for {awaited}"
+    );
     let action = format!(
         "Reconnect or retire {awaited}. If no node of {name} was emptied or restored, you can instead run `pandofs site resume --cluster DIR {name}`."
     );

@@ -35,6 +35,7 @@ third site caused a false link (`observed_rotation_leaves_conflict_link`). The c
 **Cost.** A call that reuses a vacated name reads one more row. A raced name is looked up up to ten times a second, for 10 minutes. Not measured.
 
 **Remains.** A backup that is replaced before the writer's link arrives loses the write, if a third site has reused the name, or if the file's record is on another shard than that name and the rename was stable. A name that
-is reused after 10 minutes counts as unrelated.
+is reused after 10 minutes counts as unrelated. `replaced_backup_loses_write_of_cut_off_site` shows the first, and is expected to fail. The writer could still publish
+its link after the backup is gone. That was not built: the deletion can be stable by then, and a site that has purged the record would ignore the link and differ for good.
 
 **Tests.** `early_merge_hides_backup_race`, `third_site_ends_backup_save`, `second_rename_hides_backup_race`, `added_site_misses_backup_race`, `own_listing_misses_conflict_link` and the four cases `backup_keeps_write_*`.

@@ -12,6 +12,7 @@ describe the code as it was when they were written. [The manual](../README.md#do
 - [The times of a directory after a merge](directory-times.md)
 - [Racing changes of owner, group and mode](access-races.md)
 - [Races that take content out of a private directory](private-directories.md)
+- [Writes that race the opening of a directory](opened-directories.md)
 - [Permissions](permissions.md)
 - [Two leads that were ruled out](access-leads.md)
 - [Listing and resolving conflicts](conflict-commands.md)

@@ -142,6 +142,7 @@ impl SiteChecker {
             RowKey::VacatedName(_) => decode::<pandofs_crdt::VacatedName>(value).map(drop)?,
             RowKey::RacedName(_) => decode::<(pandofs_namespace::rows::NameRace, u64)>(value).map(drop)?,
             RowKey::UnpublishedRestriction(_) => {}
+            RowKey::FormerAccess { .. } => decode::<pandofs_namespace::rows::FormerAccess>(value).map(drop)?,
             RowKey::PathChange { .. } if CheckState::decode(value).is_some() => {}
             RowKey::PathChange { directory, .. } => {
                 report!(

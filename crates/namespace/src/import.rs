@@ -17,6 +17,7 @@ pub(crate) fn is_site_local(key: &[u8]) -> bool {
                 | RowKey::TokenSecret
                 | RowKey::VacatedName(_)
                 | RowKey::RacedName(_)
+                | RowKey::FormerAccess { .. }
                 | RowKey::RemoteUnlink(_)
                 | RowKey::Lineage(_)
                 | RowKey::DirectoryRevival(_)

@@ -2,20 +2,22 @@
 //!
 //! The transaction that makes or merges a change writes its row. A local one holds the path change lock of its directory,
 //! unless it [passes a merge](crate::passing_moves).
+//! A local change of who can search a directory also leaves a [`FormerAccess`] row.
 //! Each replica indexes the rows in memory, and the leader deletes them once they are stable.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 use std::time::Duration;
 
-use pandofs_crdt::{Inode, PathChange, Timestamp};
+use pandofs_crdt::{Inode, Ownership, PathChange, Timestamp};
 use pandofs_storage::ScanLimit;
-use pandofs_store::{Interrupt, LockMode, Store, Transaction, VersionVector, Write, WriteBatch};
+use pandofs_store::{CutOrigin, Interrupt, LockMode, Store, Transaction, VersionVector, Write, WriteBatch};
 use pandofs_transport::{ShardId, SiteId};
+use serde::{Deserialize, Serialize};
 
 use crate::application::NodeState;
 use crate::locks::{DEPARTURE_LOCK, get_path_change_lock};
-use crate::rows::{RowKey, ranges};
+use crate::rows::{RowKey, decode_stored, ranges};
 
 const PURGE_INTERVAL: Duration = Duration::from_secs(1);
 const PAGE_LIMIT: ScanLimit = ScanLimit { row_count: 2048, byte_count: 1 << 20 };
@@ -86,6 +88,21 @@ pub(crate) fn write_path_change(key: PathChangeKey, check_state: CheckState, wri
     write(Write::Put { key: &key, value: check_state.encode() });
 }
 
+/// What a site that has not merged a change of a directory's access sees.
+#[derive(Serialize, Deserialize)]
+pub struct FormerAccess {
+    pub ownership: Ownership,
+    /// Whether the change has let further users search the directory.
+    pub is_opening: bool,
+}
+
+/// Whether one of `origins` can have yet to observe a stored change.
+pub(crate) fn has_unobserved_changes(state: &NodeState, origins: &[CutOrigin]) -> bool {
+    let Some(time) = origins.iter().map(|each| each.get_observed_time(each.after)).min() else { return false };
+    let has_row = |range| !state.get_table(ShardId::TOPOLOGY).scan(range, ScanLimit::with_row_count(1)).is_empty();
+    ranges::list_path_change_ranges(time.saturating_add(1), u64::MAX).iter().any(has_row)
+}
+
 /// Of one site's changes with one directory and former parent, it lists only the newest: an operation that has observed that one has
 /// observed the others.
 #[derive(Default)]
@@ -98,10 +115,23 @@ pub(crate) struct PathChangeIndex {
     unchecked: BTreeSet<PathChangeKey>,
     /// All rows that are [`CheckState::Exposing`], by their site.
     exposing: BTreeMap<SiteId, BTreeSet<PathChangeKey>>,
+    /// By directory and time.
+    former_accesses: BTreeMap<(Inode, u64), (Timestamp, Ownership)>,
+    /// That of the newest [`FormerAccess::is_opening`], even if its row is purged.
+    last_opening_time: u64,
 }
 
 impl PathChangeIndex {
     pub fn mirror_row(&mut self, key: &RowKey, value: Option<&[u8]>) {
+        if let &RowKey::FormerAccess { timestamp, directory } = key {
+            match value.map(decode_stored) {
+                Some(FormerAccess { ownership, is_opening }) => {
+                    self.former_accesses.insert((directory, timestamp.time), (timestamp, ownership));
+                    self.last_opening_time = self.last_opening_time.max(if is_opening { timestamp.time } else { 0 });
+                }
+                None => drop(self.former_accesses.remove(&(directory, timestamp.time))),
+            }
+        }
         let &RowKey::PathChange { timestamp, directory, former_parent } = key else { return };
         update_newest(&mut self.changes, (directory, former_parent), timestamp, value.is_some());
         if let Some(parent) = former_parent {
@@ -113,6 +143,18 @@ impl PathChangeIndex {
         for (keys, member_state) in [(&mut self.unchecked, CheckState::Unchecked), (exposing, CheckState::Exposing)] {
             _ = if check_state == Some(member_state) { keys.insert(key) } else { keys.remove(&key) };
         }
+    }
+
+    /// The first local change of the access of `directory` after `time`, and the ownership before it.
+    pub fn find_former_access(&self, directory: Inode, time: u64) -> Option<(Timestamp, Ownership)> {
+        let mut rows = self.former_accesses.range((directory, time.checked_add(1)?)..=(directory, u64::MAX));
+        rows.next().map(|(_, row)| *row)
+    }
+
+    /// The time of the newest opening of `site`, which is the local one, among the changes of access and the checked departures.
+    pub fn get_last_opening_time(&self, site: SiteId) -> u64 {
+        let departure = self.exposing.get(&site).and_then(BTreeSet::last);
+        departure.map_or(0, |key| key.timestamp.time).max(self.last_opening_time)
     }
 
     pub fn list_changes(&self, directory: Inode) -> impl Iterator<Item = PathChangeKey> {
@@ -194,16 +236,17 @@ pub(crate) async fn purge_path_changes(state: Rc<NodeState>, store: Rc<Store>) {
     let table = state.get_table(ShardId::TOPOLOGY);
     loop {
         store.router.runtime.sleep(PURGE_INTERVAL).await;
-        let mut range = ranges::get_path_change_range(state.get_stable_timestamps(ShardId::TOPOLOGY).horizon);
-        while let rows = table.scan(&range, PAGE_LIMIT)
-            && let Some((last_key, _)) = rows.last()
-            && let Ok(transaction) = store.transactions.begin_shard_transaction(ShardId::TOPOLOGY).await
-        {
-            range = range.start_after(last_key);
-            let mut writes = WriteBatch::default();
-            rows.into_iter().for_each(|(key, _)| writes.push(Write::Delete { key }));
-            if transaction.commit_after_job(writes).await.is_err() {
-                break;
+        for mut range in ranges::list_path_change_ranges(0, state.get_stable_timestamps(ShardId::TOPOLOGY).horizon) {
+            while let rows = table.scan(&range, PAGE_LIMIT)
+                && let Some((last_key, _)) = rows.last()
+                && let Ok(transaction) = store.transactions.begin_shard_transaction(ShardId::TOPOLOGY).await
+            {
+                range = range.start_after(last_key);
+                let mut writes = WriteBatch::default();
+                rows.into_iter().for_each(|(key, _)| writes.push(Write::Delete { key }));
+                if transaction.commit_after_job(writes).await.is_err() {
+                    break;
+                }
             }
         }
     }

@@ -29,7 +29,7 @@ const PAGE_FACTOR: usize = 16;
 const LOAD_POLL_INTERVAL: Duration = Duration::from_millis(10);
 const POISON_MESSAGE: &str = "a panic ends the process";
 
-/// The committed `Directory`, `Union`, `PathChange` and `SearchAccess` rows.
+/// The committed `Directory`, `Union`, `PathChange`, `FormerAccess` and `SearchAccess` rows.
 pub(crate) struct JobTopology<'a> {
     pub topology: &'a Topology,
     pub index: &'a mut DirectoryIndex,
@@ -190,12 +190,8 @@ impl TopologyWorker {
         self.runtime.spawn(async move {
             let is_current = || Arc::ptr_eq(&worker.shared.borrow(), &shared);
             let limit = ScanLimit::with_row_count(PAGE_FACTOR * worker.max_inline_row_count);
-            for mut range in [
-                ranges::get_directory_range(),
-                ranges::get_union_range(),
-                ranges::get_path_change_range(u64::MAX),
-                ranges::get_search_access_range(),
-            ] {
+            let ranges = [ranges::get_directory_range(), ranges::get_union_range(), ranges::get_search_access_range()];
+            for mut range in ranges.into_iter().chain(ranges::list_path_change_ranges(0, u64::MAX)) {
                 while is_current()
                     && let rows = table.scan(&range, limit)
                     && let Some((last_key, _)) = rows.last()

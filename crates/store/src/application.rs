@@ -7,8 +7,8 @@ use pandofs_transport::ShardId;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Attachment, ComputePool, JobAborted, JobStep, PendingChange, PendingValues, RemoteOperations, Speculation,
-    WriteBatch,
+    Attachment, ComputePool, CutOrigin, JobAborted, JobStep, PendingChange, PendingValues, RemoteOperations,
+    Speculation, WriteBatch,
 };
 
 /// A job is a site-wide transaction that the topology leader runs in steps. A site runs one job at a time.
@@ -91,6 +91,11 @@ pub trait Application {
     /// Polled on the leader of `shard`. While it is false, the site starts no merge.
     fn can_merge(&self, _shard: ShardId) -> bool {
         true
+    }
+
+    /// Whether step 0 of a merge of `origins` must run on the topology shard although only data shards have operations.
+    fn needs_topology_step(&self, _origins: &[CutOrigin]) -> bool {
+        false
     }
 
     /// Polled on the leader of `shard` many times a second.

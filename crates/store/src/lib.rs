@@ -37,6 +37,7 @@ pub use history::{
     HORIZON_DELAY, LaterValues, RetainedHistory, RetentionOwner, RowsAsOf, SiteHistory, create_retention_write,
     decode_retention_row, get_retention_range,
 };
+pub use merge::cut_origins::CutOrigin;
 pub use merge::job::{JobAborted, JobCommit, JobStep};
 pub use merge::plan::{ComputePool, RemoteOperations};
 pub use merge::speculation::Speculation;

@@ -10,7 +10,7 @@ each site finds the race in either order, in the merge, and restricts the file. 
 **Undone: unsaved edits.** The merge also restricted a file that was delegated at its site. But an open alone takes a delegation, so an idle `O_RDWR` handle
 undid another site's `chmod`, and gave the file to root after a `chown` (`idle_handle_defeats_remote_chown`). A fix must ask the holder whether it has edits.
 
-**Not fixed, for a directory above it.** No record sees both calls.
+**First attempt, for a directory above it.** No record sees both calls.
 
 | Option | Result |
 |---|---|
@@ -29,11 +29,11 @@ A model tester found that the search was worse than the bug:
 | `opening_of_large_tree_delays_sync` | `sync` took 6.2 s instead of 0.2 s for 180,000 entries, on a loaded machine | Each other site read the whole subtree |
 | `second_call_hides_race_with_opening` | The write stayed readable | The search saw the tree after the merge, without what had left it |
 
-Another attempt needs the committed merge state in the opening's transaction, and must search the writer's later operations instead of the subtree.
+**Fix, for a directory above it.** [The site of the opening checks the writes that it merges later](../../opened-directories.md).
 
-**Remains.** An opened directory publishes racing writes below it. A change of a file's access publishes edits that were unsaved at its merge.
+**Remains.** Other sites show such a write until they hear from that site. A change of access publishes edits that were unsaved at its merge.
 
 **Cost.** A `chmod` does not publish a file to which another site saves meanwhile.
 
-**Tests.** `change_of_the_mode_of_a_file_publishes_no_write_that_it_has_not_observed`, and the first three cases of the table. Its last one,
-`opened_directory_publishes_racing_write` and the directory of `widened_access_publishes_racing_write` are expected failures.
+**Tests.** `change_of_the_mode_of_a_file_publishes_no_write_that_it_has_not_observed` and the four tests after it, the four cases of the table,
+`opened_directory_publishes_racing_write` and `widened_access_publishes_racing_write`.

@@ -48,7 +48,7 @@ impl Barrier {
     }
 
     /// The restriction that replaces this barrier for an inode with `ownership`.
-    fn get_equivalent_scope(self, ownership: Ownership) -> RestrictionScope {
+    pub(super) fn get_equivalent_scope(self, ownership: Ownership) -> RestrictionScope {
         let is_member = (self.admits_group || self.admits_others) && ownership.mode & FOREIGN_WRITER_BIT == 0;
         if !is_member && ![self.uid, ROOT_UID].contains(&ownership.uid) {
             RestrictionScope::Owner
@@ -107,16 +107,16 @@ impl PathBarriers<'_> {
 }
 
 /// The restrictions that `relocations` require. `parents` leads from their directories to the root of the merged tree, and
-/// `ownerships` covers those paths and the relocated inodes. A purged directory is in neither.
+/// `ownerships` covers those paths and the relocated inodes. A purged directory is in neither. The restrictions are applied to it.
 pub fn compute_restrictions(
     relocations: &[Relocation],
     parents: &HashMap<Inode, Inode>,
-    mut ownerships: HashMap<Inode, Ownership>,
+    ownerships: &mut HashMap<Inode, Ownership>,
 ) -> BTreeMap<Inode, Restrictions> {
     let mut restrictions: BTreeMap<Inode, Restrictions> = BTreeMap::new();
     // A restricted directory is a barrier for what the same merge takes out of it.
     loop {
-        let mut paths = PathBarriers { parents, ownerships: &ownerships, cache: HashMap::default() };
+        let mut paths = PathBarriers { parents, ownerships, cache: HashMap::default() };
         let scopes =
             Vec::from_iter(relocations.iter().filter_map(|each| Some((each, paths.find_required_scope(each)?))));
         let mut has_changed = false;
@@ -144,8 +144,13 @@ mod tests {
         let ownerships = [source, target, (1, 10, 0o664)].map(|(uid, gid, mode)| Ownership { uid, gid, mode });
         let (sources, causes) = (smallvec![Inode(2)], smallvec![Timestamp::default()]);
         let relocation = Relocation { inode: Inode(4), sources, target: Inode(3), causes };
-        let ownerships = (2..).map(Inode).zip(ownerships).collect();
-        Some(compute_restrictions(&[relocation], &HashMap::default(), ownerships).get(&Inode(4))?.find_effective()?.0)
+        let mut ownerships = (2..).map(Inode).zip(ownerships).collect();
+        Some(
+            compute_restrictions(&[relocation], &HashMap::default(), &mut ownerships)
+                .get(&Inode(4))?
+                .find_effective()?
+                .0,
+        )
     }
 
     #[test]

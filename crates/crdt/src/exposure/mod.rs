@@ -14,6 +14,7 @@ mod barrier_sets;
 mod barriers;
 mod context;
 mod departures;
+mod openings;
 mod relocation;
 mod widening;
 
@@ -21,4 +22,5 @@ pub use self::barrier_sets::{BarrierSetId, BarrierSets, SearchAccess};
 pub use self::barriers::{Barrier, FOREIGN_WRITER_BIT, compute_restrictions, is_barrier, is_narrowing};
 pub use self::context::OperationContext;
 pub use self::departures::{DepartureGraph, PathChange};
+pub use self::openings::{ContentChange, PathView, find_opening_restriction};
 pub use self::relocation::{Parents, Relocation};

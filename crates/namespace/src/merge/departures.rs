@@ -20,15 +20,16 @@ use pandofs_crdt::{
     list_newest_timestamps,
 };
 use pandofs_runtime::{HashMap, HashSet, count, probe};
-use pandofs_store::{JobAborted, JobStep, LockId, LockMode, LockSet, VersionVector, WriteBatch};
+use pandofs_store::{CutOrigin, JobAborted, JobStep, LockId, LockMode, LockSet, VersionVector, WriteBatch};
 use pandofs_transport::SiteId;
 
 use super::merged_tree::MergedTree;
+use super::openings::{StreamRange, list_concurrent_ranges};
 use super::topology::Draft;
 use crate::application::NodeState;
 use crate::locks::{DEPARTURE_LOCK, get_barrier_change_lock, get_path_change_lock};
 use crate::passing_moves::lock_paths;
-use crate::path_changes::{CheckState, PathChangeKey, write_path_change};
+use crate::path_changes::{CheckState, PathChangeKey, has_unobserved_changes, write_path_change};
 use crate::search_access::write_search_access;
 use crate::topology_worker::JobTopology;
 
@@ -41,6 +42,8 @@ pub(super) struct Findings {
     pub relocations: Vec<Relocation>,
     /// The directories whose `SearchAccess` row the search has lacked.
     pub missing_accesses: Vec<Inode>,
+    /// If a part of the cut has not observed an opening of this site.
+    pub opening_input: Option<(MergedTree, Vec<StreamRange>)>,
     compared_count: usize,
 }
 
@@ -63,10 +66,14 @@ pub(super) async fn find_relocations(
     let mut changes = mem::take(&mut draft.races.path_changes);
     changes.extend(narrowings);
     let has_relocations = draft.list_relocations().chain(&file_relocations).next().is_some();
-    if changes.is_empty() && accesses.is_empty() && draft.is_empty() && !has_relocations {
+    let store = state.store.upgrade().ok_or(JobAborted)?;
+    let origins = step.list_cut_origins()?;
+    let has_unobserved = store.router.network.get_protocol_gate().is_open() && has_unobserved_changes(state, &origins);
+    if changes.is_empty() && accesses.is_empty() && draft.is_empty() && !has_relocations && !has_unobserved {
         return Ok(Findings::default());
     }
-    let search = Search { draft: mem::take(draft), changes, file_relocations, ..Search::default() };
+    let origins = has_unobserved.then_some((store.site, origins));
+    let search = Search { draft: mem::take(draft), changes, file_relocations, origins, ..Search::default() };
     let findings;
     (*draft, findings) = run_search(state, step, search, accesses).await?;
     Ok(findings)
@@ -135,10 +142,14 @@ struct Search {
     /// Those of the cut, sorted by directory.
     changes: Vec<PathChange>,
     file_relocations: Vec<Relocation>,
+    /// This site and the origins of the cut, if those can have raced an opening.
+    origins: Option<(SiteId, Vec<CutOrigin>)>,
     /// By directory. Only the downward walk needs them.
     descendants: Option<HashMap<Inode, Descendants>>,
     /// For each site, the time through which all `changes` have observed its operations.
     observed: VersionVector,
+    /// For each site, the time of the newest stored departure that the search has found to be exposing.
+    last_exposing_times: VersionVector,
     is_started: bool,
     candidates: HashSet<Candidate>,
     /// The stored rows that were [`CheckState::Unchecked`].
@@ -153,6 +164,7 @@ struct Search {
     upward: HashMap<Inode, usize>,
     computation_count: usize,
     locked: HashSet<Inode>,
+    locked_targets: HashSet<Inode>,
     new_locks: Vec<(LockId, LockMode)>,
     writes: WriteBatch,
     /// A computation stops after this many visits, because it can be running on the event loop.
@@ -235,6 +247,7 @@ impl Search {
                 directories.iter().for_each(|&directory| self.visit_children(copy, directory, visit_limit));
             }
         }
+        self.lock_targets(copy);
         for directory in Vec::from_iter(self.tree.list_missing_accesses()) {
             self.lock_directory(directory);
         }
@@ -372,7 +385,7 @@ impl Search {
         relocation.sources.iter().all(|&source| self.tree.can_exclude_more(copy, source, relocation.target))
     }
 
-    /// Whether some target would make `relocation` exposing. The ancestors of its actual target are not locked until step 2.
+    /// Whether some target would make `relocation` exposing. The access of the directories above its actual target is not locked until step 2.
     fn is_leaving_barrier(&mut self, copy: &JobTopology, relocation: &Relocation) -> bool {
         relocation.sources.iter().all(|&source| self.tree.can_exclude_more(copy, source, Inode::ROOT))
     }
@@ -411,6 +424,27 @@ impl Search {
     fn lock_directory(&mut self, directory: Inode) {
         self.new_locks
             .extend(self.locked.insert(directory).then(|| (get_path_change_lock(directory), LockMode::Shared)));
+    }
+
+    /// A relocation out of a private directory is harmless only while its target keeps its barriers. So no move that can remove one passes the merge.
+    fn lock_targets(&mut self, copy: &JobTopology) {
+        let (draft, file_relocations) = (mem::take(&mut self.draft), mem::take(&mut self.file_relocations));
+        let mut visited = HashSet::default();
+        for relocation in draft.list_relocations().chain(&file_relocations) {
+            let mut directory = relocation.target;
+            while self.is_leaving_barrier(copy, relocation)
+                && visited.insert(directory)
+                && let Some(parent) = self.tree.get_parent(copy, directory)
+                && self.tree.can_exclude_more(copy, parent, Inode::ROOT)
+            {
+                self.lock_directory(directory);
+                if self.locked_targets.insert(directory) {
+                    self.new_locks.push((get_barrier_change_lock(directory), LockMode::Shared));
+                }
+                directory = parent;
+            }
+        }
+        (self.draft, self.file_relocations) = (draft, file_relocations);
     }
 
     /// Includes `start`, and the other members of each union.
@@ -475,8 +509,14 @@ impl Search {
         relocations.extend(file_relocations.filter(|relocation| self.is_leaving_barrier(copy, relocation)));
         self.write_changes(copy);
         let missing = self.tree.list_missing_accesses().filter(|directory| self.locked.contains(directory));
+        let missing_accesses = missing.collect();
+        let ranges = self.origins.take().map(|(site, origins)| {
+            let time = self.last_exposing_times.get(site).max(copy.path_changes.get_last_opening_time(site));
+            list_concurrent_ranges(&origins, time)
+        });
+        let opening_input = ranges.filter(|ranges| !ranges.is_empty()).map(|ranges| (self.tree, ranges));
         let findings =
-            Findings { relocations, missing_accesses: missing.collect(), compared_count: graph.departures.len() };
+            Findings { relocations, missing_accesses, opening_input, compared_count: graph.departures.len() };
         (self.draft, findings, self.writes)
     }
 
@@ -559,6 +599,9 @@ impl Search {
         for key in Vec::from_iter(stored.chain(self.checked.iter().copied())) {
             let (previous, check_state) =
                 (copy.path_changes.get_check_state(key), CheckState::from_result(self.is_exposing(copy, key)));
+            if check_state == CheckState::Exposing {
+                self.last_exposing_times.raise(key.timestamp.origin, key.timestamp.time);
+            }
             // Only `check_stored_change` looks below the directory.
             if previous != check_state && (previous != CheckState::Unchecked || self.checked.contains(&key)) {
                 write_path_change(key, check_state, &mut |write| self.writes.push(write));

@@ -25,6 +25,7 @@ use pandofs_transport::{ShardId, SiteId};
 use super::departures::{ShardFindings, find_relocations};
 use super::inherited_access::merge_inherited_access;
 use super::message::{Message, Outbox, decode_messages};
+use super::openings::{OpeningCheck, report_content_changes};
 use super::topology::Draft;
 use super::undone_moves::check_undone_moves;
 use crate::application::NodeState;
@@ -34,6 +35,7 @@ use crate::passing_moves::lock_paths;
 use crate::path_changes::{CheckState, PathChangeKey, write_path_change};
 use crate::rows::{Header, HeaderDelta, RowKey, decode_stored, ranges};
 use crate::search_access::write_search_access;
+use crate::topology_worker::JobTopology;
 use crate::writes::{write_directory_access_race, write_header};
 
 /// The contexts of the operations of a cut, by inode and timestamp.
@@ -118,13 +120,12 @@ impl FileRelocations {
         }
     }
 
-    /// Returns whether there is any relocation.
     pub async fn send_relocations(
         mut self,
         state: &NodeState,
         step: &mut JobStep,
         outbox: &mut Outbox,
-    ) -> Result<bool, JobAborted> {
+    ) -> Result<(), JobAborted> {
         self.restricted_files.into_iter().for_each(|inode| mark_restriction(step, inode));
         write_raced_names(state, step, self.raced_names);
         for (inode, timestamp) in self.partial_writes {
@@ -133,13 +134,12 @@ impl FileRelocations {
                 self.relocations.extend(Relocation::from_write(inode, timestamp, context, &link));
             }
         }
-        let has_relocations = !self.relocations.is_empty();
-        if has_relocations {
+        if !self.relocations.is_empty() {
             let message = outbox.get_message(ShardId::TOPOLOGY);
             message.relocations.extend(self.relocations);
             message.ownerships.extend(self.ownerships);
         }
-        Ok(has_relocations)
+        Ok(())
     }
 }
 
@@ -177,6 +177,7 @@ pub(super) struct ExposureCheck {
     relocations: Vec<Relocation>,
     parents: HashMap<Inode, Inode>,
     ownerships: HashMap<Inode, Ownership>,
+    openings: Option<OpeningCheck>,
 }
 
 impl ExposureCheck {
@@ -193,7 +194,17 @@ impl ExposureCheck {
         }
         let findings = find_relocations(state, step, draft, input).await?;
         check.relocations = findings.relocations;
+        let mut outbox = Outbox::new(state, ShardId::TOPOLOGY);
+        if let Some((tree, ranges)) = findings.opening_input {
+            count!("merges.with_opening");
+            check.openings = Some(OpeningCheck::start(state, step, tree, &ranges).await?);
+            let store = state.store.upgrade().ok_or(JobAborted)?;
+            for shard in store.router.layout.list_shards().filter(|&shard| shard != ShardId::TOPOLOGY) {
+                outbox.get_message(shard).openings.ranges.clone_from(&ranges);
+            }
+        }
         if check.relocations.is_empty() && findings.missing_accesses.is_empty() {
+            step.send_all(outbox.encode_messages());
             return Ok(check);
         }
         state.topology.catch_up(step).await?;
@@ -209,7 +220,6 @@ impl ExposureCheck {
             }
         }
         directories.extend(check.relocations.iter().map(|each| each.inode).filter(|&inode| is_directory_inode(inode)));
-        let mut outbox = Outbox::new(state, ShardId::TOPOLOGY);
         probe!("namespace.ownerships_requested");
         count!("merges.ownership_requests", directories.len() + findings.missing_accesses.len());
         for directory in findings.missing_accesses {
@@ -222,29 +232,64 @@ impl ExposureCheck {
         Ok(check)
     }
 
-    /// Step 3. `split_members` are the directories that the merge splits.
-    pub async fn send_restrictions(
+    /// Step 3, and step 5 if that needs further ownerships. `split_members` are the directories that the merge splits.
+    pub async fn receive_reports(
         mut self,
         state: &NodeState,
         step: &mut JobStep,
         split_members: &HashSet<Inode>,
-    ) -> Result<(), JobAborted> {
+    ) -> Result<Self, JobAborted> {
         let messages = mem::take(&mut step.messages);
-        let compute = move || {
+        let add_reports = move || {
             let mut writes = WriteBatch::default();
             for (_, message) in decode_messages(messages) {
                 self.ownerships.extend(message.ownerships);
                 for (directory, access) in message.search_accesses {
                     write_search_access(directory, Some(access), &mut |write| writes.push(write));
                 }
+                if let Some(check) = &mut self.openings {
+                    check.changes.extend(message.openings.changes);
+                    check.file_ownerships.extend(message.openings.file_ownerships);
+                }
             }
+            (self, writes)
+        };
+        let (mut check, writes) = step.run_computation(add_reports).await?;
+        step.write_all(writes);
+        if let Some(mut openings) = check.openings.take_if(|_| step.index == super::RESTRICTING_STEP) {
+            let select = move |copy: &mut JobTopology| (openings.select_racing_changes(copy), openings);
+            let (directories, openings) = state.topology_worker.run_computation(step, select).await?;
+            check.openings = Some(openings);
+            let mut outbox = Outbox::new(state, ShardId::TOPOLOGY);
+            for &directory in &directories {
+                outbox.get_message(state.shards.get_home_shard(directory)).ownership_requests.push(directory);
+            }
+            if !directories.is_empty() {
+                probe!("namespace.opening_raced");
+                step.send_all(outbox.encode_messages());
+                return Ok(check);
+            }
+        }
+        check.send_restrictions(state, step, split_members).await.map(|()| Self::default())
+    }
+
+    async fn send_restrictions(
+        mut self,
+        state: &NodeState,
+        step: &mut JobStep,
+        split_members: &HashSet<Inode>,
+    ) -> Result<(), JobAborted> {
+        let compute = move || {
             // Anybody who could enter a directory can have written in it.
             let directories = self.ownerships.iter_mut().filter(|(inode, _)| is_directory_inode(**inode));
             directories.for_each(|(_, ownership)| ownership.mode |= FOREIGN_WRITER_BIT);
-            (compute_restrictions(&self.relocations, &self.parents, self.ownerships), writes)
+            let mut restrictions = compute_restrictions(&self.relocations, &self.parents, &mut self.ownerships);
+            if let Some(check) = self.openings {
+                check.add_restrictions(self.ownerships, &mut restrictions);
+            }
+            restrictions
         };
-        let (restrictions, writes) = step.run_computation(compute).await?;
-        step.write_all(writes);
+        let restrictions = step.run_computation(compute).await?;
         let directories = restrictions.keys().copied().filter(|&inode| is_directory_inode(inode));
         let locks = directories.map(|directory| (get_path_change_lock(directory), LockMode::Shared));
         lock_paths(state, step, locks.collect()).await?;
@@ -269,24 +314,23 @@ impl ExposureCheck {
     }
 }
 
-/// Step 2. `header_writes` are those of step 1.
-pub(super) async fn report_ownerships(
+/// Step 2. `file_writes` and `header_writes` are those of the earlier steps.
+pub(super) async fn answer_requests(
     state: &NodeState,
     shard: ShardId,
     step: &mut JobStep,
+    Message { ownership_requests: requests, search_access_requests: access_requests, openings, .. }: Message,
+    file_writes: &WriteBatch,
     header_writes: &WriteBatch,
 ) -> Result<(), JobAborted> {
-    let (mut requests, mut access_requests) = (Vec::new(), Vec::new());
-    for (_, message) in decode_messages(mem::take(&mut step.messages)) {
-        requests.extend(message.ownership_requests);
-        access_requests.extend(message.search_access_requests);
-    }
     let list_members = |inode| state.get_union(shard, inode).map_or(vec![inode], |union| union.members.clone());
     let requests = Vec::from_iter(requests.into_iter().map(|directory| (directory, list_members(directory))));
     let members = Vec::from_iter(requests.iter().flat_map(|(_, members)| members).chain(&access_requests).copied());
     let headers = lock_merged_headers(step, members, LockMode::Shared, header_writes).await?;
     let mut outbox = Outbox::new(state, shard);
-    let Message { ownerships, search_accesses, .. } = outbox.get_message(ShardId::TOPOLOGY);
+    let reply = outbox.get_message(ShardId::TOPOLOGY);
+    report_content_changes(state, shard, step, (&openings.ranges, file_writes), reply).await?;
+    let Message { ownerships, search_accesses, .. } = reply;
     for directory in access_requests.into_iter().filter(|directory| headers[directory].is_known()) {
         step.yield_if_due().await?;
         search_accesses

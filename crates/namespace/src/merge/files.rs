@@ -81,7 +81,7 @@ async fn validate_drafts(
     step.run_computations(validations).await
 }
 
-/// Returns the writes of the step if a later one can restrict a file.
+/// Returns the writes of the step, because a later one can restrict a file.
 pub(super) async fn apply_plans(
     state: &NodeState,
     shard: ShardId,
@@ -107,7 +107,7 @@ pub(super) async fn apply_plans(
     if !narrowings.is_empty() {
         outbox.get_message(ShardId::TOPOLOGY).narrowings = narrowings;
     }
-    let (mut has_relocations, mut outputs) = (false, Vec::new());
+    let mut outputs = Vec::new();
     for (deferred, mut output, drafted, messages) in step.compute_from_rows(parts).await? {
         for operations in group_by_record(&deferred) {
             step.yield_if_due().await?;
@@ -128,14 +128,13 @@ pub(super) async fn apply_plans(
         }
         inherited_access.extend(output.inherited_access);
         output.touches.write_rows(step);
-        has_relocations |= output.relocations.send_relocations(state, step, &mut outbox).await?;
+        output.relocations.send_relocations(state, step, &mut outbox).await?;
         discarded_moves.extend(output.discarded_moves);
     }
     writes.append(merge_inherited_access(step, inherited_access, &writes).await?);
-    let file_writes = if has_relocations { writes.clone() } else { WriteBatch::default() };
-    step.write_all(writes);
+    step.write_all(writes.clone());
     step.send_all(outbox.encode_messages());
-    append_moves(step, discarded_moves).await.map(|()| file_writes)
+    append_moves(step, discarded_moves).await.map(|()| writes)
 }
 
 /// Divides `items` between threads. Those of one record stay together and in order.

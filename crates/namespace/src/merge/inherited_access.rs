@@ -15,9 +15,21 @@ use crate::locks::get_file_lock;
 use crate::writes::{FileSummary, FileTotals, write_file};
 
 /// The rows of file records after the writes of a step. `None` is a deleted row.
-struct WrittenRows<'a> {
+pub(super) struct WrittenRows<'a> {
     table: &'a Table,
     changes: BTreeMap<&'a [u8], Option<&'a [u8]>>,
+}
+
+impl<'a> WrittenRows<'a> {
+    pub fn new(table: &'a Table, writes: &'a WriteBatch) -> Self {
+        let mut changes = BTreeMap::new();
+        changes.extend(writes.iter().filter_map(|write| match write {
+            Write::Insert { key, value } | Write::Put { key, value } => Some((key, Some(value))),
+            Write::Delete { key } => Some((key, None)),
+            Write::Delta { .. } => None,
+        }));
+        Self { table, changes }
+    }
 }
 
 impl RowSource for WrittenRows<'_> {
@@ -51,14 +63,8 @@ pub(super) async fn merge_inherited_access(
     }
     inherited.sort_by_key(|(copy, _)| *copy);
     step.lock_all(inherited.iter().map(|&(copy, _)| (get_file_lock(copy), LockMode::Exclusive))).await?;
-    let changes = earlier_writes.iter().filter_map(|write| match write {
-        Write::Insert { key, value } | Write::Put { key, value } => Some((key, Some(value))),
-        Write::Delete { key } => Some((key, None)),
-        Write::Delta { .. } => None,
-    });
     let (table, mut totals) = (step.get_table().clone(), FileTotals::new(step.generate_timestamp()));
-    let mut rows = WrittenRows { table: &table, changes: BTreeMap::new() };
-    rows.changes.extend(changes);
+    let mut rows = WrittenRows::new(&table, earlier_writes);
     for registers in inherited.chunk_by(|left, right| left.0 == right.0) {
         step.yield_if_due().await?;
         let copy = registers[0].0;

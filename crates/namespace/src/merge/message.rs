@@ -6,7 +6,8 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use pandofs_crdt::{
-    Change, ClaimChange, Inode, Operation, Ownership, PathChange, Relocation, Restrictions, SearchAccess, Union,
+    Change, ClaimChange, ContentChange, Inode, Operation, Ownership, PathChange, Relocation, Restrictions,
+    SearchAccess, Union,
 };
 use pandofs_protocol::{NameHash, ShardMap};
 use pandofs_runtime::codec::{encode_into, take_value};
@@ -17,6 +18,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use super::exposure::OperationContexts;
+use super::openings::StreamRange;
 use crate::application::NodeState;
 use crate::rows::{HeaderDelta, decode_stored};
 use crate::split::SplitMessage;
@@ -46,6 +48,18 @@ pub(super) struct Message {
     pub ownership_requests: Vec<Inode>,
     pub ownerships: Vec<(Inode, Ownership)>,
     pub restrictions: Vec<(Inode, Restrictions)>,
+    /// It is appended unless it is empty, because protocol version 4 lacks it.
+    #[serde(skip)]
+    pub openings: OpeningMessage,
+}
+
+/// Belongs to the steps of [`super::openings`].
+#[derive(Default, Serialize, Deserialize)]
+pub(super) struct OpeningMessage {
+    pub ranges: Vec<StreamRange>,
+    pub changes: Vec<ContentChange>,
+    /// Of the inodes of `changes`.
+    pub file_ownerships: Vec<(Inode, Ownership)>,
 }
 
 impl Message {
@@ -62,7 +76,8 @@ impl Message {
     ) -> Self {
         take_list(&mut input, add_claim_change).expect("the claim changes of a merge message are well-formed");
         take_list(&mut input, add_header_delta).expect("the header deltas of a merge message are well-formed");
-        decode_stored(input)
+        let message = take_value(&mut input).expect("a merge message is well-formed");
+        if input.is_empty() { message } else { Self { openings: decode_stored(input), ..message } }
     }
 
     pub fn peek_claim_change_count(mut input: &[u8]) -> usize {
@@ -104,6 +119,10 @@ impl OutgoingMessage {
             buffer.extend_from_slice(&list.elements);
         }
         encode_into(&self.message, &mut buffer);
+        let openings = &self.message.openings;
+        if !openings.ranges.is_empty() || !openings.changes.is_empty() {
+            encode_into(openings, &mut buffer);
+        }
         buffer.into()
     }
 }

@@ -9,7 +9,7 @@
 //! | 4 | take their partitions of such a member | records the split |
 //!
 //! A race that leaves an inode in another directory adds the work of [`exposure`] to these steps. Step 1 also looks for
-//! such races between different directories: see [`departures`] and [`undone_moves`].
+//! such races between different directories: see [`departures`], [`undone_moves`] and [`openings`].
 //!
 //! Step 1 keeps each header that it read locked, so no local call can invalidate a report, or delete a directory that
 //! is getting a file. The topology shard locks only the directories that it changes, and those on which its result depends.
@@ -28,6 +28,7 @@ mod inherited_access;
 mod merged_tree;
 mod message;
 pub(crate) mod move_log;
+mod openings;
 mod topology;
 mod undone_moves;
 mod unions;
@@ -48,7 +49,9 @@ use crate::filesets::policies::PolicyChanges;
 const ROUTING_STEP: u32 = 0;
 const REPORTING_STEP: u32 = 1;
 const FINISHING_STEP: u32 = 2;
+const RESTRICTING_STEP: u32 = 3;
 const SPLITTING_STEP: u32 = 4;
+const LAST_STEP: u32 = 6;
 
 /// A computation needs a row that the event loop has not read for it.
 struct NotPrefetched;
@@ -92,9 +95,14 @@ impl MergeWorker {
 
     async fn run_splitting_step(&mut self, step: &mut JobStep) -> Result<(), JobAborted> {
         let (state, shard, mut restrictions) = (&*self.state, self.shard, Vec::new());
+        let mut requests = message::Message::default();
         for (_, message) in message::decode_messages(mem::take(&mut step.messages)) {
+            requests.ownership_requests.extend(message.ownership_requests);
             unions::accept_splits(state, shard, step, message.splits, &mut self.splits.records).await?;
             restrictions.extend(message.restrictions);
+        }
+        if !requests.ownership_requests.is_empty() {
+            exposure::answer_requests(state, shard, step, requests, &self.file_writes, &self.entries.writes).await?;
         }
         exposure::apply_restrictions(state, shard, step, restrictions, &self.file_writes, &self.entries.writes).await
     }
@@ -142,18 +150,29 @@ impl JobWorker for MergeWorker {
                     count!("merges.topology_phases.prune_us", time: take_time());
                     topology::schedule_next_step(step);
                 }
-                (_, SPLITTING_STEP) => self.run_splitting_step(step).await?,
+                (_, SPLITTING_STEP | LAST_STEP) => self.run_splitting_step(step).await?,
                 (ShardId::TOPOLOGY, FINISHING_STEP) => {
                     self.splits = topology::finish_draft(state, step, mem::take(&mut self.draft)).await?;
                 }
                 (ShardId::TOPOLOGY, _) => {
-                    mem::take(&mut self.exposure).send_restrictions(state, step, &self.splits.members).await?;
+                    self.exposure =
+                        mem::take(&mut self.exposure).receive_reports(state, step, &self.splits.members).await?;
                 }
                 (shard, ROUTING_STEP) => {
                     self.file_writes = files::apply_plans(state, shard, step, mem::take(&mut self.plans)).await?;
                 }
                 (shard, FINISHING_STEP) => {
-                    exposure::report_ownerships(state, shard, step, &self.entries.writes).await?
+                    for (_, requests) in message::decode_messages(mem::take(&mut step.messages)) {
+                        exposure::answer_requests(
+                            state,
+                            shard,
+                            step,
+                            requests,
+                            &self.file_writes,
+                            &self.entries.writes,
+                        )
+                        .await?;
+                    }
                 }
                 (shard, _) => {
                     self.entries = entries::apply_messages(state, shard, step, mem::take(&mut self.entries)).await?;

@@ -7,6 +7,7 @@ use pandofs_crdt::{
     Stamp, Timestamp, Version, is_narrowing,
 };
 use pandofs_protocol::is_directory_inode;
+use pandofs_runtime::codec::encode;
 use pandofs_store::{Interrupt, LockMode, StoreError, VersionVector, Write};
 use pandofs_transport::ShardId;
 
@@ -15,7 +16,7 @@ use super::content::get_next_stamp;
 use super::{CallResult, Mutation};
 use crate::file::load_partial_record;
 use crate::locks::get_directory_lock;
-use crate::path_changes::{CheckState, PathChangeKey, lock_path_change, write_path_change};
+use crate::path_changes::{CheckState, FormerAccess, PathChangeKey, lock_path_change, write_path_change};
 use crate::rows::{HeaderDelta, RowKey};
 use crate::search_access::write_search_access;
 use crate::service::NamespaceService;
@@ -99,10 +100,10 @@ impl Mutation<'_, '_> {
             .collect()
     }
 
-    /// Keeps the `SearchAccess` row of the directory of `operation` valid. `delta` is that of the operation.
+    /// Keeps the `SearchAccess` row of the directory of `operation` valid, and stores its [`FormerAccess`]. `delta` is that of the operation.
     pub(super) fn update_search_access(&mut self, operation: &Operation, delta: &HeaderDelta) -> Result<(), Interrupt> {
         let directory = operation.inode;
-        let Some(register) = delta.get_ownership().filter(|_| directory != Inode::ROOT) else { return Ok(()) };
+        let Some(register) = delta.get_ownership() else { return Ok(()) };
         let is_creation = Some(directory) == *self.new_inode
             && matches!(&operation.change, Change::DirectoryAttributes(update) if update.observed_ownership.is_none());
         if !is_creation {
@@ -112,9 +113,18 @@ impl Mutation<'_, '_> {
             if SearchAccess::from_register(before) == SearchAccess::from_register(&after) {
                 return Ok(());
             }
+            let (ownership, new_ownership) = (before.get_value(), after.get_value());
             let directory_lock =
                 self.transaction.lock(ShardId::TOPOLOGY, get_directory_lock(directory), LockMode::Shared);
             lock_path_change(self.transaction, directory, false).and(directory_lock)?;
+            if self.service.store.router.network.get_protocol_gate().is_open() {
+                let key = RowKey::FormerAccess { timestamp: operation.stamp.timestamp, directory }.encode();
+                let value = encode(&FormerAccess { ownership, is_opening: is_narrowing(new_ownership, ownership) });
+                self.transaction.write(ShardId::TOPOLOGY, Write::Put { key, value });
+            }
+        }
+        if directory == Inode::ROOT {
+            return Ok(());
         }
         let access = is_creation.then(|| SearchAccess::from_register(register));
         write_search_access(directory, access, &mut |write| self.transaction.write(ShardId::TOPOLOGY, write));

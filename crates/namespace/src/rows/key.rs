@@ -45,6 +45,7 @@ const UNION_SCAN: u8 = 34;
 const UNION_ACCESS_RACE: u8 = 35;
 const SUCCESSOR: u8 = 36;
 const SEARCH_ACCESS: u8 = 37;
+const FORMER_ACCESS: u8 = 38;
 const DISPLACED: u8 = 40;
 const VACATED_NAME: u8 = 41;
 const TOUCHED: u8 = 42;
@@ -111,6 +112,7 @@ pub enum RowKey {
     UnpublishedRestriction(Inode),
     RacedName(Inode),
     PathChange { timestamp: Timestamp, directory: Inode, former_parent: Option<Inode> },
+    FormerAccess { timestamp: Timestamp, directory: Inode },
     Link { inode: Inode, link_id: LinkId },
     LinkIndex { inode: Inode, timestamp: Timestamp },
     VersionIndex { inode: Inode, term: u64, timestamp: Timestamp },
@@ -177,6 +179,9 @@ impl RowKey {
             Self::AccessRace(inode) => encode_prefix(&[ACCESS_RACE], *inode, &[]),
             Self::RacedName(inode) => encode_prefix(&[RACED_NAME], *inode, &[]),
             Self::UnpublishedRestriction(inode) => encode_prefix(&[UNPUBLISHED_RESTRICTION], *inode, &[]),
+            Self::FormerAccess { timestamp, directory } => {
+                join_fields([&[FORMER_ACCESS], &encode_timestamp(*timestamp), &directory.0.to_be_bytes()])
+            }
             Self::PathChange { timestamp, directory, former_parent } => {
                 let mut key = join_fields([&[PATH_CHANGE], &encode_timestamp(*timestamp), &directory.0.to_be_bytes()]);
                 key.extend(former_parent.iter().flat_map(|parent| parent.0.to_be_bytes()));
@@ -230,6 +235,11 @@ impl RowKey {
                     PathHash(*path_hash),
                     NameHash(u64::from_be_bytes(name_hash.try_into().ok()?)),
                 ));
+            }
+            FORMER_ACCESS => {
+                let (timestamp, directory) = key.split_at_checked(TIMESTAMP_BYTES)?;
+                let directory = Inode(u64::from_be_bytes(directory.try_into().ok()?));
+                return Some(Self::FormerAccess { timestamp: decode_timestamp(timestamp)?, directory });
             }
             PATH_CHANGE => {
                 let (timestamp, mut rest) = key.split_at_checked(TIMESTAMP_BYTES)?;
@@ -317,7 +327,7 @@ impl RowKey {
 
     /// Whether [`crate::topology_worker`] has a copy of the row, if it is one of the topology shard.
     pub(crate) fn is_topology_row(key: &[u8]) -> bool {
-        matches!(key.first(), Some(&(DIRECTORY | UNION | PATH_CHANGE | SEARCH_ACCESS)))
+        matches!(key.first(), Some(&(DIRECTORY | UNION | PATH_CHANGE | FORMER_ACCESS | SEARCH_ACCESS)))
     }
 }
 
@@ -449,9 +459,10 @@ pub(crate) mod ranges {
         KeyRange::with_prefix([UNPUBLISHED_RESTRICTION])
     }
 
-    /// The `PathChange` rows whose time is below `end_time`.
-    pub fn get_path_change_range(end_time: u64) -> KeyRange {
-        KeyRange::new(vec![PATH_CHANGE], join_fields([&[PATH_CHANGE], &end_time.to_be_bytes()]).into_vec())
+    /// The `PathChange` rows and the `FormerAccess` rows whose time is in `start_time..end_time`.
+    pub fn list_path_change_ranges(start_time: u64, end_time: u64) -> [KeyRange; 2] {
+        let encode_key = |tag, time: u64| join_fields([&[tag], &time.to_be_bytes()]).into_vec();
+        [PATH_CHANGE, FORMER_ACCESS].map(|tag| KeyRange::new(encode_key(tag, start_time), encode_key(tag, end_time)))
     }
 
     pub fn get_search_access_range() -> KeyRange {
@@ -601,6 +612,7 @@ mod tests {
             RowKey::UnpublishedRestriction(inode),
             RowKey::RacedName(inode),
             RowKey::SearchAccess(inode),
+            RowKey::FormerAccess { timestamp, directory: inode },
             RowKey::PathChange { timestamp, directory: inode, former_parent: None },
             RowKey::PathChange { timestamp, directory: inode, former_parent: Some(Inode(9)) },
             RowKey::Link { inode, link_id: LinkId::Derived { timestamp, inode: Inode(9) } },

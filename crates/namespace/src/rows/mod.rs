@@ -32,6 +32,7 @@
 //! | `AccessRace` | `18` inode whose concurrent ownerships differ | [`AccessRace`] | the inode's home |
 //! | `UnpublishedRestriction` | `1D` inode that a merge has restricted | empty: no operation of this site has its restrictions yet | the inode's home |
 //! | `PathChange` | `1E` timestamp, directory, and for a departure its former parent | [`CheckState`] (see `path_changes`) | topology |
+//! | `FormerAccess` | `26` timestamp of a change of access at this site, directory | [`FormerAccess`] | topology |
 //! | `SearchAccess` | `25` directory | [`SearchAccess`](pandofs_crdt::SearchAccess), unless it has changed since a merge has read it | topology |
 //! | `Link` | `19` inode link id | the placements of a link other than the first, if the file has many | the inode's home |
 //! | `LinkIndex` | `1A` inode timestamp of a placement in a `Link` row | its link id | the inode's home |
@@ -61,7 +62,7 @@ mod header;
 mod key;
 
 pub use crate::mutation::NameRace;
-pub use crate::path_changes::CheckState;
+pub use crate::path_changes::{CheckState, FormerAccess};
 use bytes::Bytes;
 pub use header::Header;
 pub(crate) use header::HeaderDelta;

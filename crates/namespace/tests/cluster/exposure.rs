@@ -102,6 +102,66 @@ fn change_of_the_mode_of_a_file_publishes_no_write_that_it_has_not_observed() {
     check_race(setup, &["write public/f secret", "chmod public/f 644; chmod public/g 644"], "public/f=600");
 }
 
+/// Site 1 runs `opening`, and must show `expected` as soon as it has merged `writes`.
+fn check_opening(setup: &str, writes: &str, opening: &str, expected: &str) {
+    Simulation::run(1, async |simulation| {
+        let cluster = start_race(simulation, setup, &[writes, opening]).await;
+        assert_eq!(format_restricted_paths(&pull_from_all(&cluster, 1).await), expected, "{writes}; {opening}");
+        merge_sites(&cluster).await;
+        assert_eq!(format_restricted_paths(&read_common_tree(&cluster).await), expected, "{writes}; {opening}");
+        assert_eq!(Vec::from_iter(check_cluster(&cluster.administrator).await.list_problems()), [""; 0]);
+    });
+}
+
+#[test]
+fn opening_of_a_directory_restricts_only_what_has_raced_it() {
+    let setup = "mkdir private/d; mkdir private/d/s; create private/d/s/f old; create private/d/s/g old; mkdir team/s; \
+                 mkdir open/o; create private/moved old; mkdir private/e; create team/a old";
+    let writes = "write private/d/s/f secret; create team/s/n secret; create open/o/n new; mv private/moved private/d/moved; \
+                  mv private/e private/d/e; mv team/a team/s/a; create private/n secret";
+    let opening = "mv private/d public/d; chmod team 755; mv open/o public/o";
+    check_opening(setup, writes, opening, "public/d/e=700 public/d/moved=600 public/d/s/f=600 team/s/n=640");
+}
+
+#[test]
+fn later_calls_do_not_hide_the_race_with_an_opening() {
+    for (opening, expected) in [
+        ("chmod private 755; mv private/d public/d", "public/d/s/f=600"),
+        ("mv private/d public/d; chmod private 755", "public/d/s/f=600"),
+        ("mv private/d public/d; mv public/d/s public/s", "public/s/f=600"),
+        ("mv private/d public/d; mv public/d/s/f public/f", "public/f=600"),
+        ("mv private/d team/d; rm private; chmod team 755", "team/d/s/f=600"),
+        ("chmod private 755; chmod private 700", ""),
+    ] {
+        let setup = "mkdir private/d; mkdir private/d/s; create private/d/s/f old";
+        check_opening(setup, "write private/d/s/f secret", opening, expected);
+    }
+}
+
+#[test]
+fn barrier_that_the_writer_has_not_seen_restricts_nothing() {
+    for opening in [
+        "chmod open 700; chmod open 755",
+        "mv open/d private/d; chmod private 755",
+        "mv open/d public/d; chmod open 700; chmod team 755",
+    ] {
+        check_opening("mkdir open/d", "create open/d/f new", opening, "");
+    }
+}
+
+#[test]
+fn write_that_follows_an_opening_is_not_restricted_although_one_merge_has_it_and_a_racing_one() {
+    Simulation::run(1, async |simulation| {
+        let cluster = start_race(simulation, "", &["create team/early secret", "chmod team 755"]).await;
+        cluster.pull_operations(SiteId(0), &[SiteId(1)]).await;
+        run_script(&cluster, 0, "create team/late new").await;
+        merge_sites(&cluster).await;
+        run_script(&cluster, 0, "create team/last new").await;
+        merge_sites(&cluster).await;
+        assert_eq!(format_restricted_paths(&read_common_tree(&cluster).await), "team/early=640");
+    });
+}
+
 #[test]
 fn undone_move_into_a_private_directory_keeps_its_access() {
     let scripts = ["mv private public/d/private", "mv public/d private/d; create private/d/f secret"];

@@ -20,6 +20,8 @@ pub(crate) struct Cut {
     /// Those on which step 0 runs.
     pub shards: Vec<ShardId>,
     pub snapshot_events: Vec<crate::SnapshotEvent>,
+    /// Those up to `limits`.
+    pub records: Vec<MergeRecord>,
 }
 
 impl Cut {

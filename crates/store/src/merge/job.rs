@@ -21,6 +21,7 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::oneshot;
 
 use super::Merges;
+use super::cut_origins::CutOrigin;
 use super::delivery::Batch;
 use super::plan::{ComputePool, Interval};
 use super::staging::Staging;
@@ -337,6 +338,11 @@ impl JobStep {
         self.leader.update_job(self.id, |state| state.commit_hook = Some(Box::new(hook))).map_err(|_| JobAborted)
     }
 
+    /// Empty unless this is the topology shard of a merge.
+    pub fn list_cut_origins(&self) -> Result<Vec<CutOrigin>, JobAborted> {
+        self.leader.update_job(self.id, |state| state.cut_origins.clone()).map_err(|_| JobAborted)
+    }
+
     /// Delivers `message` to the next step on `shard`, which may be this shard. Send one batch per shard.
     pub fn send(&mut self, shard: ShardId, message: Bytes) {
         self.outbound.push((shard, message));
@@ -475,6 +481,8 @@ pub(crate) struct JobState {
     is_offloaded: bool,
     worker: Option<Box<dyn JobWorker>>,
     pub(super) commit_hook: Option<CommitHook>,
+    /// Only a merge has them, on the topology shard.
+    pub(super) cut_origins: Vec<CutOrigin>,
     pub(super) staged_part_count: u32,
     /// The first this many locks of the job are staged.
     pub staged_lock_count: usize,

@@ -2,6 +2,7 @@
 
 mod coordinator;
 pub(crate) mod cut;
+pub(crate) mod cut_origins;
 pub(crate) mod delivery;
 pub(crate) mod job;
 pub(crate) mod plan;

@@ -13,6 +13,7 @@ use super::poller::Poll;
 use super::running_job::RunningJob;
 use crate::history::catalog::{SnapshotEvent, end_cut_at_snapshot};
 use crate::merge::cut::{Cut, MergeRecord, choose_cut, compute_included_share};
+use crate::merge::cut_origins::list_cut_origins;
 use crate::merge::job::JobTotals;
 use crate::shard::rows::MergeState;
 use crate::{JobKind, StoreError, VersionVector};
@@ -92,6 +93,7 @@ impl Coordinator {
             byte_limit: poll.cut_bytes,
             through,
             snapshot_events,
+            records,
             limits,
         }
     }
@@ -111,9 +113,17 @@ impl Coordinator {
 
     async fn run_merge(&mut self, cut: &Cut) -> Result<JobTotals, StoreError> {
         let (state, start) = (self.merges.shards.load_merge_state(), self.get_time());
+        let (site, mut shards) = (self.merges.shards.site, cut.shards.clone());
+        let origins = list_cut_origins(&self.leader.table, site, (&state.merged, &cut.through), &cut.records);
+        if shards.first().is_some_and(|&shard| shard != ShardId::TOPOLOGY)
+            && self.merges.shards.get_application().needs_topology_step(&origins)
+        {
+            shards.insert(0, ShardId::TOPOLOGY);
+        }
         let state = MergeState { merged: cut.through.clone(), ..state };
         self.poller.directive.borrow_mut().cut_start = cut.through.clone();
-        let mut job = self.start_job(JobKind::Merge, cut.shards.clone(), state).await?;
+        let mut job = self.start_job(JobKind::Merge, shards, state).await?;
+        self.leader.update_job(job.steps.description.id, |state| state.cut_origins = origins)?;
         job.point_changes.snapshot_events.clone_from(&cut.snapshot_events);
         job.steps.description.has_backlog = cut.is_partial();
         job.point_changes.marker_origins.clone_from(&cut.marker_origins);

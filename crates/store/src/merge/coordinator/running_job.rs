@@ -14,7 +14,8 @@ use super::recovery::PointChanges;
 use super::steps::{StepTimeouts, Steps};
 use crate::history::catalog::SnapshotEvent;
 use crate::merge::Merges;
-use crate::merge::job::{JobCommit, JobDescription, JobTotals};
+use crate::merge::cut_origins::create_observed_times_write;
+use crate::merge::job::{JobCommit, JobDescription, JobState, JobTotals};
 use crate::replication::log::Item;
 use crate::shard::command::Effects;
 use crate::shard::leader::Leader;
@@ -150,7 +151,10 @@ impl RunningJob {
         let mut state = self.state.clone();
         let mut writes = self.point_changes.create_writes(&self.merges.shards, &mut state, call_counts, timestamp);
         writes.push(Write::Put { key: MERGE_STATE_KEY, value: &encode(&state) });
-        if let Some(hook) = self.leader.update_job(self.steps.description.id, |state| state.commit_hook.take())? {
+        let take_input = |state: &mut JobState| (std::mem::take(&mut state.cut_origins), state.commit_hook.take());
+        let (origins, hook) = self.leader.update_job(self.steps.description.id, take_input)?;
+        create_observed_times_write(&self.leader.table, &origins).into_iter().for_each(|write| writes.push(write));
+        if let Some(hook) = hook {
             let mut commit = JobCommit { timestamp, merged, writes: &mut writes, operations: Vec::new() };
             hook(&mut commit);
             for payload in commit.operations {

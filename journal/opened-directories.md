@@ -1,0 +1,42 @@
+# Writes that race the opening of a directory
+
+## Problem
+
+One site writes below a private directory, while another finds it empty and opens it. No record sees both calls, and a write does not know its ancestors.
+[The first attempt](bugs/merges/widened-access-publishes-racing-write.md) searched the subtree at the writer's site. It restricted files that the caller had seen, and was removed.
+
+## Options
+
+Only the chosen one was built.
+
+| Option | Verdict |
+|---|---|
+| The writer's site searches its own log after it has merged the opening | The log is trimmed once the other sites have the write, which can precede that merge. Holding it back costs every workload |
+| Every site checks both orders in its merges | It alone shows the file nowhere. But each cut with an opening scans all writes that its site had not merged, which is quadratic in a catch-up |
+| The opening states what its site had merged | The polls spread that vector late, and a new leader has none. That was the defect of the first attempt |
+| **The site of the opening checks each cut that has not observed it** | Chosen. Every operation of a cut is new to that site, so no vector is needed for that direction, and each operation is checked once |
+
+The other direction needs to know whether a write had observed the opening. The merge records of its origin say that exactly, and the coordinator already reads them to
+choose the cut. One row keeps the last value for each origin across failovers (`store/src/merge/cut_origins.rs`). Nothing new travels between sites, so writes of 0.4.0 are covered too.
+
+The topology leader rebuilds the path that the writer has seen from the unstable rows of its own site: the `PathChange` rows of moves, and a new `FormerAccess` row for each change of access.
+That makes second calls harmless, and a barrier that the writer never saw counts for nothing. The result is compared with the merged path as for any relocation.
+
+A move into the opened directory counts as a write, unless the opening would have published the same content at its former name.
+
+## Cost
+
+Not measured. By the code:
+
+- A change of who can search a directory writes one more row.
+- A merge runs on the topology shard whenever that has a change which an origin of the cut has not observed. It searches nothing more unless one is an opening.
+- For about a round trip after an opening, merges take one more round, in which the data shards decode their part of the cut again. A write below a changed private path adds another.
+- Each data shard keeps a copy of its file writes until the merge ends.
+
+## What remains
+
+- Other sites show the file until the restriction arrives. That takes a round trip, or as long as the site of the opening is cut off (`write_is_public_until_opening_site_merges_it`).
+  If that site is retired first, nobody restricts the file. The second option would close this. In exactly that state the logs are not trimmed, so only its cost stands in the way.
+- Edits that are saved after their site has merged the opening have observed it.
+- An opening that commits while a merge is past its check acts as if it had followed that merge.
+- A directory that its site has moved twice counts as seen in both former parents, which errs on the safe side.

@@ -15,6 +15,8 @@ const STABLE_TICKS: usize = 5;
 pub struct Follower {
     /// The ticks since the last heartbeat reply.
     silent_ticks: usize,
+    /// The ticks for which this replica has been the leader of that process.
+    leading_ticks: usize,
     can_lead: bool,
     is_disk_full: bool,
     pub write_ticks: usize,
@@ -64,7 +66,9 @@ impl Group {
         if self.disk_state == DiskState::Full {
             usable_count < 2
         } else {
-            usable_count == 0 && self.list_peer_ids().any(is_full)
+            // A new leader has had no reply for as long as it was a follower.
+            let may_be_usable = |id| !is_full(id) && self.followers[get_rank(id)].leading_ticks <= UNREACHABLE_TICKS;
+            usable_count == 0 && self.list_peer_ids().any(is_full) && !self.list_peer_ids().any(may_be_usable)
         }
     }
 
@@ -87,6 +91,7 @@ impl Group {
             follower.stable_ticks = if is_stable { follower.stable_ticks + 1 } else { 0 };
             follower.target_index = last_index;
             follower.silent_ticks += 1;
+            follower.leading_ticks = if is_leader { follower.leading_ticks + 1 } else { 0 };
         }
     }
 

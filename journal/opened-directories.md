@@ -24,6 +24,9 @@ That makes second calls harmless, and a barrier that the writer never saw counts
 
 A move into the opened directory counts as a write, unless the opening would have published the same content at its former name.
 
+The first version also restricted what a writer had itself taken out of the private directory, which `repeating_an_undone_move_out_of_a_private_directory_publishes_it` caught. A move no longer counts
+if the writer's site has moved that directory out of the same parent. The rule for lost moves then decides.
+
 ## Cost
 
 Not measured. By the code:

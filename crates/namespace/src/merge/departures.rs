@@ -24,7 +24,7 @@ use pandofs_store::{CutOrigin, JobAborted, JobStep, LockId, LockMode, LockSet, V
 use pandofs_transport::SiteId;
 
 use super::merged_tree::MergedTree;
-use super::openings::{StreamRange, list_concurrent_ranges};
+use super::openings::{OpeningInput, list_concurrent_ranges};
 use super::topology::Draft;
 use crate::application::NodeState;
 use crate::locks::{DEPARTURE_LOCK, get_barrier_change_lock, get_path_change_lock};
@@ -43,7 +43,7 @@ pub(super) struct Findings {
     /// The directories whose `SearchAccess` row the search has lacked.
     pub missing_accesses: Vec<Inode>,
     /// If a part of the cut has not observed an opening of this site.
-    pub opening_input: Option<(MergedTree, Vec<StreamRange>)>,
+    pub opening_input: Option<OpeningInput>,
     compared_count: usize,
 }
 
@@ -514,7 +514,14 @@ impl Search {
             let time = self.last_exposing_times.get(site).max(copy.path_changes.get_last_opening_time(site));
             list_concurrent_ranges(&origins, time)
         });
-        let opening_input = ranges.filter(|ranges| !ranges.is_empty()).map(|ranges| (self.tree, ranges));
+        let opening_input = ranges.filter(|ranges| !ranges.is_empty()).map(|ranges| {
+            let find_departure = |each: &PathChange| Some((each.directory, each.former_parent?, each.timestamp.origin));
+            OpeningInput {
+                tree: self.tree,
+                ranges,
+                departures: self.changes.iter().filter_map(find_departure).collect(),
+            }
+        });
         let findings =
             Findings { relocations, missing_accesses, opening_input, compared_count: graph.departures.len() };
         (self.draft, findings, self.writes)

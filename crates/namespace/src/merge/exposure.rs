@@ -195,13 +195,13 @@ impl ExposureCheck {
         let findings = find_relocations(state, step, draft, input).await?;
         check.relocations = findings.relocations;
         let mut outbox = Outbox::new(state, ShardId::TOPOLOGY);
-        if let Some((tree, ranges)) = findings.opening_input {
+        if let Some(input) = findings.opening_input {
             count!("merges.with_opening");
-            check.openings = Some(OpeningCheck::start(state, step, tree, &ranges).await?);
             let store = state.store.upgrade().ok_or(JobAborted)?;
             for shard in store.router.layout.list_shards().filter(|&shard| shard != ShardId::TOPOLOGY) {
-                outbox.get_message(shard).openings.ranges.clone_from(&ranges);
+                outbox.get_message(shard).openings.ranges.clone_from(&input.ranges);
             }
+            check.openings = Some(OpeningCheck::start(state, step, input).await?);
         }
         if check.relocations.is_empty() && findings.missing_accesses.is_empty() {
             step.send_all(outbox.encode_messages());

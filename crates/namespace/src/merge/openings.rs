@@ -32,8 +32,23 @@ use crate::topology_worker::JobTopology;
 /// An origin, and the timestamps after which and through which its operations are checked.
 pub(super) type StreamRange = (SiteId, u64, u64);
 
-/// The observed time of the paths in the merged tree.
-const MERGED_TIME: u64 = u64::MAX;
+/// A site that has observed this one through some time.
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+struct Viewer {
+    site: SiteId,
+    observed_time: u64,
+}
+
+/// It sees the merged tree.
+const MERGED_VIEWER: Viewer = Viewer { site: SiteId(0), observed_time: u64::MAX };
+
+/// What the search of step 1 passes on.
+pub(super) struct OpeningInput {
+    pub tree: MergedTree,
+    pub ranges: Vec<StreamRange>,
+    /// The directory, former parent and origin of each departure of the cut.
+    pub departures: HashSet<(Inode, Inode, SiteId)>,
+}
 
 /// The parts of the cut that have not observed this site's operation at `time`.
 pub(super) fn list_concurrent_ranges(origins: &[CutOrigin], time: u64) -> Vec<StreamRange> {
@@ -96,26 +111,20 @@ pub(super) async fn report_content_changes(
 pub(super) struct OpeningCheck {
     site: SiteId,
     origins: Vec<CutOrigin>,
-    tree: MergedTree,
+    input: OpeningInput,
     pub changes: Vec<ContentChange>,
     pub file_ownerships: Vec<(Inode, Ownership)>,
-    /// By directory, and by the time through which the viewer has observed this site.
-    views: HashMap<(Inode, u64), PathView>,
+    views: HashMap<(Inode, Viewer), PathView>,
 }
 
 impl OpeningCheck {
     /// Step 1.
-    pub async fn start(
-        state: &NodeState,
-        step: &mut JobStep,
-        tree: MergedTree,
-        ranges: &[StreamRange],
-    ) -> Result<Self, JobAborted> {
+    pub async fn start(state: &NodeState, step: &mut JobStep, input: OpeningInput) -> Result<Self, JobAborted> {
         Ok(Self {
             site: state.create_stamp(0).timestamp.origin,
             origins: step.list_cut_origins()?,
-            tree,
-            changes: read_content_changes(state, ShardId::TOPOLOGY, step, ranges).await?,
+            changes: read_content_changes(state, ShardId::TOPOLOGY, step, &input.ranges).await?,
+            input,
             file_ownerships: Vec::new(),
             views: HashMap::default(),
         })
@@ -125,10 +134,10 @@ impl OpeningCheck {
     pub fn select_racing_changes(&mut self, copy: &JobTopology) -> HashSet<Inode> {
         let (mut required_views, mut directories) = (HashSet::default(), HashSet::default());
         for mut change in std::mem::take(&mut self.changes) {
-            let observed_time = self.get_observed_time(&change);
+            let viewer = self.get_viewer(&change);
             let (mut is_public, mut has_raced) = (false, false);
             for &source in &change.sources {
-                let view = self.add_view(copy, source, observed_time);
+                let view = self.add_view(copy, source, viewer);
                 // The root is on every path, so it matters only if its access has changed.
                 is_public |= view.directories.iter().all(|&directory| directory == (Inode::ROOT, None));
                 has_raced |= view.unobserved_change.is_some();
@@ -137,16 +146,16 @@ impl OpeningCheck {
                 continue;
             }
             if is_directory_inode(change.inode) {
-                change.targets.extend(self.tree.get_parent(copy, change.inode));
+                change.targets.extend(self.input.tree.get_parent(copy, change.inode));
                 directories.insert(change.inode);
             }
+            required_views.extend(change.sources.iter().chain(&change.former_parent).map(|&each| (each, viewer)));
             required_views
-                .extend(change.sources.iter().chain(&change.former_parent).map(|&each| (each, observed_time)));
-            required_views.extend(change.targets.iter().chain(&change.former_parent).map(|&each| (each, MERGED_TIME)));
+                .extend(change.targets.iter().chain(&change.former_parent).map(|&each| (each, MERGED_VIEWER)));
             self.changes.push(change);
         }
-        for (start, observed_time) in required_views {
-            let view = self.add_view(copy, start, observed_time);
+        for (start, viewer) in required_views {
+            let view = self.add_view(copy, start, viewer);
             directories.extend(view.directories.iter().filter(|(_, former)| former.is_none()).map(|(each, _)| *each));
         }
         directories
@@ -160,30 +169,31 @@ impl OpeningCheck {
     ) {
         ownerships.extend(self.file_ownerships.iter().copied());
         for change in &self.changes {
-            let observed_time = self.get_observed_time(change);
-            let get_view = |start, is_seen| &self.views[&(start, if is_seen { observed_time } else { MERGED_TIME })];
+            let viewer = self.get_viewer(change);
+            let get_view = |start, is_seen| &self.views[&(start, if is_seen { viewer } else { MERGED_VIEWER })];
             if let Some((scope, causes)) = find_opening_restriction(change, get_view, &ownerships) {
                 restrictions.entry(change.inode).or_default().add_restriction(scope, &causes);
             }
         }
     }
 
-    fn get_observed_time(&self, ContentChange { timestamp, .. }: &ContentChange) -> u64 {
+    fn get_viewer(&self, ContentChange { timestamp, .. }: &ContentChange) -> Viewer {
         let origin = self.origins.iter().find(|each| each.origin == timestamp.origin);
-        origin.expect("the change is part of the cut").get_observed_time(timestamp.time)
+        let observed_time = origin.expect("the change is part of the cut").get_observed_time(timestamp.time);
+        Viewer { site: timestamp.origin, observed_time }
     }
 
-    /// The path of `start` without this site's changes after `observed_time`. It follows all former parents of a directory.
-    fn add_view(&mut self, copy: &JobTopology, start: Inode, observed_time: u64) -> &PathView {
-        let Self { site, tree, views, .. } = self;
-        views.entry((start, observed_time)).or_insert_with(|| {
+    /// The path of `start` without this site's changes that `viewer` has not observed. It follows all former parents of a directory.
+    fn add_view(&mut self, copy: &JobTopology, start: Inode, viewer: Viewer) -> &PathView {
+        let Self { site, input: OpeningInput { tree, departures, .. }, views, .. } = self;
+        views.entry((start, viewer)).or_insert_with(|| {
             let (mut view, mut visited, mut pending) = (PathView::default(), HashSet::default(), vec![start]);
             while let Some(directory) = pending.pop() {
                 if !visited.insert(directory) {
                     continue;
                 }
                 pending.extend(copy.topology.get_members(&directory).iter().filter(|&&member| member != directory));
-                let former = copy.path_changes.find_former_access(directory, observed_time);
+                let former = copy.path_changes.find_former_access(directory, viewer.observed_time);
                 let is_open =
                     directory != Inode::ROOT && tree.combine_members(copy, &[directory]) == SearchAccess::Open;
                 if former.is_some() || !is_open {
@@ -194,7 +204,11 @@ impl OpeningCheck {
                 for key in copy.path_changes.list_changes(directory) {
                     if let Some(former_parent) = key.former_parent
                         && key.timestamp.origin == *site
-                        && key.timestamp.time > observed_time
+                        && key.timestamp.time > viewer.observed_time
+                        // If the viewer has moved it out of that parent too, the races of the two moves decide.
+                        && !departures.contains(&(directory, former_parent, viewer.site))
+                        && !(copy.path_changes.list_departure_timestamps(former_parent, directory))
+                            .any(|other| other.origin == viewer.site && other > key.timestamp)
                     {
                         view.unobserved_change = view.unobserved_change.max(Some(key.timestamp));
                         pending.push(former_parent);

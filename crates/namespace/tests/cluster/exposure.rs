@@ -150,9 +150,15 @@ fn barrier_that_the_writer_has_not_seen_restricts_nothing() {
 }
 
 #[test]
+fn writer_that_has_opened_the_directory_too_publishes_its_own_write() {
+    let opening = "mv private/d public/d";
+    check_opening("mkdir private/d", &format!("create private/d/f new; {opening}; create public/d/g new"), opening, "");
+}
+
+#[test]
 fn write_that_follows_an_opening_is_not_restricted_although_one_merge_has_it_and_a_racing_one() {
     Simulation::run(1, async |simulation| {
-        let cluster = start_race(simulation, "", &["create team/early secret", "chmod team 755"]).await;
+        let cluster = start_race(simulation, "mkdir open/d", &["create team/early secret", "chmod team 755"]).await;
         cluster.pull_operations(SiteId(0), &[SiteId(1)]).await;
         run_script(&cluster, 0, "create team/late new").await;
         merge_sites(&cluster).await;

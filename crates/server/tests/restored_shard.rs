@@ -101,7 +101,10 @@ fn check_dependent_change(is_restored: bool) {
             if is_marker_late {
                 setup.restart_shard(is_restored).await;
             }
-            client.set_attributes(setup.marker, create_changes()).await.unwrap();
+            let error = client.set_attributes(setup.marker, create_changes()).await.err();
+            // The writer has passed on its receipt while it was idle.
+            let is_refused = is_restored && is_marker_late && !is_read;
+            assert_eq!(error, is_refused.then(|| pandofs_protocol::Error::SiteRefused.into()), "seed {seed}");
             if has_failover {
                 cluster.restart_node(cluster.find_leader(AUSTIN, MARKER_SHARD).await.unwrap());
             }

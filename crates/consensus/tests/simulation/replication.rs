@@ -315,6 +315,27 @@ fn a_disk_error_stops_the_node() {
 }
 
 #[test]
+fn log_for_an_absent_replica_does_not_use_up_the_reserve() {
+    Simulation::run(1, async |simulation| {
+        let options = ConsensusOptions { retained_log_bytes: 1 << 20, ..create_tiny_options() };
+        let mut cluster = Cluster::start(simulation, options).await;
+        cluster.kill_node(2);
+        // The reserve is 1 MiB.
+        for storage in &cluster.storages[..2] {
+            storage.disk.set_capacity(16 << 20);
+            storage.disk.to_shared().open_file("ballast").unwrap().write_at(&vec![1; 15 << 20], 0).unwrap();
+        }
+        simulation.sleep(from_millis(2000)).await;
+        cluster.run_load(1000, from_millis(10_000)).await;
+        let (command_count, status) = (cluster.get_command_count(), cluster.get_status(0));
+        assert!(
+            status.is_disk_full && status.log_bytes < 256 << 10 && command_count > 512,
+            "{command_count}, {status:?}"
+        );
+    });
+}
+
+#[test]
 fn full_disks_stall_the_group_until_there_is_space() {
     Simulation::run(1, async |simulation| {
         let cluster = Cluster::start(simulation, create_tiny_options()).await;

@@ -16,6 +16,7 @@ of its issuer instead. Keeping one receipt for each shard: one from after the re
 
 **Idle clients.** A client that made no further change kept its receipt to itself (`restored_shard_loses_write_of_idle_mount`). It now sends it to the topology shard after
 a second without a mutation, and repeats that until a leader answers. That costs one call and one log command for each pause. The loss is then noticed, although another mount's change can have left by then.
+A first version also did that in a cluster of one site, which then became read-only after any restore under a running mount (`restore_redirects_open_handle`).
 
 **Remains.** If the client ends first, no other disk has a trace of the commit (`restored_shard_loses_write_of_ended_mount`,
 expected to fail). Only a commit that waits for a second shard would leave one, and it would fail whenever its shard runs alone. By reading the code, a reply

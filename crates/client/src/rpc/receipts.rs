@@ -52,7 +52,8 @@ impl ReceiptTable {
         latest: CommitReceipt,
     ) {
         self.mark_recorded(receipts.iter().filter(|receipt| receipt.get_key() != latest.get_key()));
-        if self.mutation_count.replace(self.mutation_count.get() + 1) == 0 {
+        // The only site of a cluster sends nothing, and its refusal would leave no site writable.
+        if router.layout.sites.len() > 1 && self.mutation_count.replace(self.mutation_count.get() + 1) == 0 {
             router.runtime.spawn(forward_receipts(Rc::downgrade(self), router.clone(), site));
         }
     }

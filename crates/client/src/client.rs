@@ -174,7 +174,8 @@ impl Client {
             true => Barrier::for_removal(uid),
             false => Barrier::for_change(Some(uid)).with_named_inode(self.find_named_inode(&call, timeout).await?),
         };
-        self.wait_for_barrier(barrier).await.map_err(|error| match error {
+        let is_creation = matches!(call, Call::Create(_) | Call::MakeDirectory { .. });
+        self.wait_for_barrier(barrier.with_locked_files(!is_creation)).await.map_err(|error| match error {
             // The change itself has not been sent.
             Error::OutcomeUnknown { shard } => Error::Unavailable { shard },
             error => error,

@@ -51,6 +51,8 @@ pub(super) struct Buffer {
     /// Set while a transaction or a probe uses the editor's flush.
     pub is_committing: Cell<bool>,
     pub has_commit_timer: Cell<bool>,
+    /// The thread of the last edit, if that is an append whose call can have further parts.
+    pub appender: Cell<Option<ThreadId>>,
     /// The base of the editor has edits of a private file, which no version holds.
     pub has_edits_in_base: Cell<bool>,
     /// Set from a successful probe until the next commit.
@@ -156,6 +158,7 @@ impl Buffer {
             acquisitions: Default::default(),
             is_committing: Cell::new(false),
             has_commit_timer: Cell::new(false),
+            appender: Cell::new(None),
             has_edits_in_base: Cell::new(false),
             has_passed_probe: Cell::new(false),
             is_below_reserve: Cell::new(false),

@@ -79,6 +79,7 @@ impl Edit<'_> {
         self.caller.client.start_effect()?;
         let keeps_base = self.file.check_edit(&self.caller, &self.replaced) == EditVerdict::KeepBase;
         self.file.record_change(&self.user, kind, keeps_base, change)?;
+        self.file.buffer.appender.set((kind == EditKind::LongAppend).then_some(self.caller.client.thread));
         self.needs_change = false;
         self.file.record_event(HandleEvent::Edited { has_lock: self.file.has_locks() });
         Ok(())

@@ -43,6 +43,7 @@ mod quota;
 mod read;
 mod recalls;
 mod revivals;
+mod running_appends;
 mod session;
 mod shared_file;
 mod state;

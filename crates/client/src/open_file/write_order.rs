@@ -11,8 +11,8 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use futures_util::{StreamExt, stream};
-use pandofs_protocol::Disposition;
 use pandofs_protocol::limits::MAX_GROUP_COMMIT_COUNT;
+use pandofs_protocol::{BufferId, Disposition};
 
 use super::buffer::{Activity, ActivityGuard, Buffer};
 use super::kept_edits::NamedInode;
@@ -34,6 +34,8 @@ pub(crate) struct Barrier {
     /// Not set for an edit, for which the kernel can have locked pages.
     collects_stores: bool,
     covers_all_sessions: bool,
+    /// Whether the kernel can have locked files for the change, as for a rename.
+    may_lock_files: bool,
     /// What the change renames or links.
     named_inode: Option<NamedInode>,
 }
@@ -51,7 +53,7 @@ enum Goal {
 
 impl Barrier {
     fn new(goal: Goal) -> Self {
-        Self { goal, collects_stores: true, covers_all_sessions: false, named_inode: None }
+        Self { goal, collects_stores: true, covers_all_sessions: false, may_lock_files: false, named_inode: None }
     }
 
     pub(crate) fn for_change(uid: Option<u32>) -> Self {
@@ -77,6 +79,10 @@ impl Barrier {
 
     pub(super) fn with_all_sessions(self) -> Self {
         Self { covers_all_sessions: true, ..self }
+    }
+
+    pub(crate) fn with_locked_files(self, may_lock_files: bool) -> Self {
+        Self { may_lock_files, ..self }
     }
 
     pub(crate) fn with_named_inode(self, named_inode: Option<NamedInode>) -> Self {
@@ -249,6 +255,7 @@ impl Client {
             if barrier.collects_stores && has_edits { Some(self.collect_all_stores().await) } else { None };
         let (last_number, start_time) = (table.counter.allocate_number(), runtime.get_monotonic_time());
         let (mut attempt_count, mut retry_deadline) = (0, None);
+        let mut paused_appends = Vec::<(BufferId, ActivityGuard)>::new();
         loop {
             let files = self.list_ordered_files(barrier);
             let [mut members, required] = barrier
@@ -278,7 +285,7 @@ impl Client {
                     || members.iter().any(|buffer| buffer.is_committing.get());
             if members.is_empty() || is_busy {
                 let change = table.commits_changed.notified();
-                pauses = None;
+                (pauses, paused_appends) = (None, Vec::new());
                 change.await;
                 continue;
             }
@@ -287,17 +294,30 @@ impl Client {
                 barrier.get_target().is_none_or(|target| target.id != buffer.id)
                     && buffer.get_first_write_delay(Some(self.thread)).is_some()
             };
+            // A recall has taken the inode lock of its file itself.
+            let has_running_append = |buffer: &&Rc<Buffer>| {
+                barrier.collects_stores
+                    && !matches!(&barrier.goal, Goal::Recall(target, _) if target.id == buffer.id)
+                    && buffer.may_have_running_append(self.thread)
+                    && paused_appends.iter().all(|(id, _)| *id != buffer.id)
+            };
             if let Some(buffer) =
                 members.iter().find(is_rewritten).filter(|_| now < start_time + self.get_timeouts().first_write)
             {
-                pauses = None;
+                (pauses, paused_appends) = (None, Vec::new());
                 buffer.wait_for_first_write(Some(self.thread)).await;
+            } else if let Some(buffer) = members.iter().find(has_running_append) {
+                pauses = None;
+                let timeouts = self.get_timeouts();
+                let timeout =
+                    if barrier.may_lock_files { timeouts.first_write_of_other_process } else { timeouts.stall };
+                paused_appends.push((buffer.id, buffer.pause_after_append(timeout).await));
             } else if barrier.collects_stores && !is_saved && pauses.is_none() {
                 pauses = Some(self.collect_all_stores().await);
             } else if attempt_count > 0 && now >= *retry_deadline.get_or_insert(now + self.get_call_timeout()) {
                 return Err(Error::Contended);
             } else if self.start_planned_transaction(barrier, members, (!is_saved).then_some(last_number)) {
-                (pauses, attempt_count) = (None, attempt_count + 1);
+                (pauses, paused_appends, attempt_count) = (None, Vec::new(), attempt_count + 1);
                 if attempt_count > 2 {
                     runtime.sleep_with_jitter(RETRY_DELAY_STEP * attempt_count).await;
                 }
@@ -328,6 +348,7 @@ impl Client {
         let is_delaying = |file: &DirtyFile| {
             file.buffer.is_committing.get()
                 || file.buffer.get_first_write_delay(None).is_some()
+                || file.buffer.may_have_running_append(self.thread)
                 || file.buffer.editor.get_dirty_bytes() > MAX_SHARED_COMMIT_BYTES
         };
         let later_files = || files.iter().filter(|file| file.first_number > last_number);

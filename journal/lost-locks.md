@@ -28,5 +28,5 @@ Any `stat` evicts a silent holder, and so took the locks that it had granted its
 ## What remains
 
 - Nodes of protocol 5 [refuse a change that arrives late](bugs/locks/late-change-outlives-lock.md). Earlier ones accept it after a stop of 7 s.
-- An orphan that has left the session by `setsid`, and never uses the locked handle, is [another job](bugs/locks/new-session-outlives-lost-lock.md).
+- An orphan that has left the session by `setsid`, and whose parent had no descriptor of the lock, is [another job](bugs/locks/new-session-outlives-lost-lock.md).
 - The unrelated processes of the session fail too, until the handle is closed.

@@ -59,3 +59,10 @@ pub(crate) fn list_ancestor_sessions(thread_id: u32) -> Vec<u32> {
     };
     std::iter::successors(read_parent_id(&thread_id), read_parent_id).filter_map(find_session_id).collect()
 }
+
+/// The present session of each child of a thread, and the one that it would get from `setsid`.
+pub(crate) fn list_child_sessions(thread_id: u32) -> Vec<u32> {
+    let children = read_process_file(&thread_id.to_string(), &format!("task/{thread_id}/children"));
+    let child_ids = children.split_ascii_whitespace().filter_map(|id| id.parse().ok());
+    child_ids.flat_map(|id| find_session_id(id).into_iter().chain([id])).collect()
+}

@@ -78,8 +78,7 @@ impl File {
         if self.thread.replace(thread) != thread && thread != ThreadId::UNKNOWN {
             let (table, job) = (self.buffer.get_table(), self.get_caller().client.find_job());
             self.buffer.lock_state().add_job(self.id, job);
-            table.locking_handles.borrow_mut().entry(self.id).and_modify(|handle| handle.jobs.extend([job]));
-            table.lost_locks.borrow_mut().entry(self.id).and_modify(|jobs| jobs.extend([job]));
+            table.add_guarded_jobs(self.id, || [job]);
         }
     }
 

@@ -2,8 +2,8 @@
 
 use std::collections::BTreeSet;
 
-use super::state::Job;
-use super::{OpenFiles, SessionLookup};
+use super::state::{HandleId, Job};
+use super::{File, OpenFiles, SessionLookup};
 use crate::{Client, ThreadId};
 
 /// Bounds the memory of `OpenFiles::ancestor_jobs`.
@@ -21,7 +21,21 @@ pub(super) fn list_guarded_jobs(holders: Jobs, uid: u32) -> Jobs {
     holders.into_iter().chain([Job::Mapper(uid), Job::Mapper(0)]).collect()
 }
 
+impl File {
+    /// Makes the held or lost locks of this handle guard further sessions. `list_sessions` runs only if there are such locks.
+    pub fn add_guarded_sessions(&self, list_sessions: impl FnOnce() -> Vec<u32>) {
+        self.buffer.get_table().add_guarded_jobs(self.id, || list_sessions().into_iter().map(Job::Session));
+    }
+}
+
 impl OpenFiles {
+    pub(super) fn add_guarded_jobs<I: IntoIterator<Item = Job>>(&self, id: HandleId, list_jobs: impl FnOnce() -> I) {
+        let (mut handles, mut lost_locks) = (self.locking_handles.borrow_mut(), self.lost_locks.borrow_mut());
+        if let Some(jobs) = lost_locks.get_mut(&id).or(handles.get_mut(&id).map(|handle| &mut handle.jobs)) {
+            jobs.extend(list_jobs());
+        }
+    }
+
     pub(super) fn find_job(&self, thread: ThreadId, uid: u32) -> Job {
         self.find_job_session.get().and_then(|find_session| find_session(thread)).map_or(Job::User(uid), Job::Session)
     }

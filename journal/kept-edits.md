@@ -24,5 +24,8 @@ unless its caller has been killed. An overwrite whose `close` call has failed [b
 
 ## What remains
 
+A stalled file does not delay the changes of other users, so their markers can precede it (`marker_of_other_user_precedes_stalled_edit`, expected to fail).
+Delaying them would bring back `unsavable_file_fails_other_users`.
+
 A dropped edit fails one change of its job, not all: no later event could end the failures, and a login would stay unusable. So a
 script that ignores that error goes on. Kept edits are in memory, and end if the mount's process is [killed](bugs/open-files/ending-mount-drops-kept-edits.md).

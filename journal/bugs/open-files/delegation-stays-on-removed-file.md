@@ -14,7 +14,7 @@ has the leader confirm its delegation, and drops its pages if that fails. The un
 Waiting for the holder's refresh instead had no effect. Each recall ends in a return under the recalled inode.
 A recall before the unlink was rejected: a return needs the inode lock, which the kernel holds during that call.
 
-**Limit.** If the copy has a delegation, the first holder loses the locks that it has granted itself, and is fenced. If both have unsaved edits, one set becomes a conflict copy.
+**Limit.** If the copy has a delegation, the first holder loses the locks that it has granted itself, and is fenced. If both have unsaved edits, one set becomes a conflict copy (`resolved_conflict_fences_second_writer`, expected to fail).
 The unlink of another mount waits for the holder only if the file's home shard coordinates it. Otherwise a store just after it can still lose that race.
 
 **Cost.** One call for a holder that follows its file, and two if its own mount removes a file on which it has another version than the visible one.

@@ -18,7 +18,8 @@ node, simultaneous calls each compared their growth with the whole room. No quot
   record of every private file, and its removal after the loss of a mount.
 - An edit that adds over 64 MiB is saved at once, so that other mounts see it.
 
-**Cost.** Under a quota, a file that grows asks at least twice a second, and creations near the limit run one after another. Not measured.
+**Cost.** Under a quota, a file that grows asks at least twice a second, and creations near the limit run one after another. 32 jobs that filled a quota of
+600 files took 3.7 and 3.9 s in place of 0.7 and 0.9 s, and created 600 in place of 612 and 618 (debug build, busy machine).
 Other mounts and `usage` do not see an unlinked file.
 
 **Test.** The four cases, `quota_bounds_files_of_one_job`, and the bounds in `admin/tests/cluster/interrupted_copies.rs`.

@@ -210,24 +210,15 @@ impl Collector {
         Ok(has_temporary_references || peer_leases != poll.peer_leases || swept_count < poll.nodes.len())
     }
 
-    /// A site that does not answer is asked through one that does.
+    /// A site that does not answer is asked through those that do.
     async fn list_peer_leases(&self, sites: impl Iterator<Item = &SiteId>) -> PeerLeases {
         let (replicas, membership) = (&self.replicas, &self.replicas.membership);
         let list_site_leases =
             async |&site: &SiteId| (site, replicas.list_leases(site, list_members(membership, site)).await);
         let mut leases = PeerLeases::from_iter(join_all(sites.map(list_site_leases)).await);
-        let find_relay =
-            |site| list_members(membership, site).into_iter().find(|&node| !replicas.rpc.check_suspect(node));
-        let relays =
-            Vec::from_iter(leases.iter().filter(|(_, each)| each.is_some()).filter_map(|(&site, _)| find_relay(site)));
-        for relay in relays {
-            for (&site, site_leases) in leases.iter_mut().filter(|(_, each)| each.is_none()) {
-                if let Some((Reply::Leases(subtrees), _)) =
-                    replicas.send_query(relay, &Request::ListSiteLeases { site }).await
-                {
-                    *site_leases = Some(subtrees.into_iter().collect());
-                }
-            }
+        let relays = Vec::from_iter(leases.iter().filter(|(_, each)| each.is_some()).map(|(&site, _)| site));
+        for (&site, site_leases) in leases.iter_mut().filter(|(_, each)| each.is_none()) {
+            *site_leases = replicas.list_relayed_leases(site, &relays, &[]).await;
         }
         leases
     }

@@ -13,7 +13,7 @@ use futures_util::future::join_all;
 use pandofs_transport::{NodeId, REPLICA_COUNT, SiteId};
 
 use crate::chunk::ChunkId;
-use crate::placement::place_chunk;
+use crate::placement::{list_members, place_chunk};
 use crate::protocol::{Reply, Request, Subtree};
 use crate::replicas::Replicas;
 
@@ -101,5 +101,28 @@ impl Replicas {
             .list_sets()
             .all(|indexes| count_silent(indexes) < REPLICA_COUNT)
             .then(|| answers.into_values().flatten().collect())
+    }
+
+    /// Asks each of the sites `relays` for the leases of `site`. They ask only sites that neither this one reaches nor `visited` has.
+    pub async fn list_relayed_leases(
+        &self,
+        site: SiteId,
+        relays: &[SiteId],
+        visited: &[SiteId],
+    ) -> Option<BTreeSet<Subtree>> {
+        let find_node =
+            |&relay| list_members(&self.membership, relay).into_iter().find(|&node| !self.rpc.check_suspect(node));
+        let nodes = Vec::from_iter(relays.iter().filter_map(find_node));
+        let visited = visited.iter().copied().chain([self.site]).chain(nodes.iter().map(|node| node.site)).collect();
+        let request = match self.membership.get_protocol_gate().is_open() {
+            true => Request::RelaySiteLeases { site, visited },
+            false => Request::ListSiteLeases { site },
+        };
+        for node in nodes {
+            if let Some((Reply::Leases(subtrees), _)) = self.send_query(node, &request).await {
+                return Some(subtrees.into_iter().collect());
+            }
+        }
+        None
     }
 }

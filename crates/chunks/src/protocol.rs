@@ -144,6 +144,11 @@ pub enum Request {
     CheckAbsentDisk {
         chunk: ChunkId,
     },
+    /// Like [`Self::ListSiteLeases`], and the node passes it on to the sites that are not in `visited`. From protocol version 5 on.
+    RelaySiteLeases {
+        site: SiteId,
+        visited: Vec<SiteId>,
+    },
 }
 
 impl Request {
@@ -185,6 +190,7 @@ impl Request {
                 | Self::ConfirmAudit { .. }
                 | Self::ListLeases { .. }
                 | Self::ListSiteLeases { .. }
+                | Self::RelaySiteLeases { .. }
                 | Self::StartMarking { .. }
                 | Self::Mark { .. }
                 | Self::MeasureSnapshots { .. }

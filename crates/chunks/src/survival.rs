@@ -57,6 +57,12 @@ impl ChunkClient {
         Ok(false)
     }
 
+    /// False if this site certainly lacks a quorum of replicas of a part of `manifest`.
+    pub async fn is_content_durable(&self, manifest: &Manifest) -> bool {
+        let usage = self.measure_content(manifest, &mut BTreeSet::new()).await;
+        usage.missing_bytes + usage.underreplicated_bytes == 0
+    }
+
     /// How much of `manifest` this site holds and certainly lacks. It omits `counted_chunks`, adds the held ones to them, and stores
     /// nothing.
     pub async fn measure_content(&self, manifest: &Manifest, counted_chunks: &mut BTreeSet<ChunkId>) -> ContentUsage {

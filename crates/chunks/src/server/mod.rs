@@ -37,7 +37,7 @@ use bytes::Bytes;
 use pandofs_runtime::disk::Disk;
 use pandofs_runtime::{SharedRuntime, probe};
 use pandofs_storage::Database;
-use pandofs_transport::{CallError, Layout, NodeId, RequestLimit, Role, Service, SharedNetwork};
+use pandofs_transport::{CallError, Layout, NodeId, RequestLimit, Role, Service, SharedNetwork, SiteId};
 use tokio::sync::Mutex;
 
 use self::absent_sites::{AbsentSiteSource, AbsentSites};
@@ -212,7 +212,9 @@ impl ChunkServer {
             Request::Ping | Request::GetUsage | Request::GetStatus | Request::GetState | Request::ListLinks => true,
             Request::ListLeases { .. } | Request::Balance { .. } | Request::StoreEpoch { .. } => true,
             Request::ConfirmAudit { .. } | Request::RecordSharedLoss { .. } => true,
-            Request::ListSiteLeases { site } => site.to_index() < self.layout.sites.len(),
+            Request::ListSiteLeases { site } | Request::RelaySiteLeases { site, .. } => {
+                site.to_index() < self.layout.sites.len()
+            }
             Request::RenewLease { subtrees, .. } => are_valid_subtrees(subtrees, MAX_HEIGHT),
             Request::StartMarking { .. }
             | Request::Mark { .. }
@@ -339,10 +341,9 @@ impl ChunkServer {
                 }
             }
             Request::ListSiteLeases { site } => {
-                let leases =
-                    Box::pin(self.replicas.list_leases(site, list_members(&self.replicas.membership, site))).await;
-                leases.map_or(Reply::Failed(ChunkError::Unavailable), |leases| Reply::Leases(Vec::from_iter(leases)))
+                Box::pin(self.list_site_leases(site, self.layout.list_sites().collect())).await
             }
+            Request::RelaySiteLeases { site, visited } => Box::pin(self.list_site_leases(site, visited)).await,
             Request::StartMarking { epoch, .. } => {
                 to_reply(self.sweeper.start_round(epoch).await.ok_or(ChunkError::Unavailable))
             }
@@ -408,6 +409,15 @@ impl ChunkServer {
         let verification = self.runtime.run_computation(verify_body);
         let _turn = self.verification_order.lock().await;
         verification.await
+    }
+
+    async fn list_site_leases(&self, site: SiteId, visited: Vec<SiteId>) -> Reply {
+        let mut leases = self.replicas.list_leases(site, list_members(&self.replicas.membership, site)).await;
+        if leases.is_none() {
+            let relays = self.layout.list_sites().filter(|relay| !visited.contains(relay) && *relay != site);
+            leases = self.replicas.list_relayed_leases(site, &Vec::from_iter(relays), &visited).await;
+        }
+        leases.map_or(Reply::Failed(ChunkError::Unavailable), |leases| Reply::Leases(Vec::from_iter(leases)))
     }
 
     async fn read_chunk(&self, chunk: ChunkId, range: Range<usize>) -> Option<Record> {

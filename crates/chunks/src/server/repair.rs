@@ -28,7 +28,7 @@ use super::store::Store;
 use crate::ChunkError;
 use crate::chunk::ChunkId;
 use crate::compression::compress_if_useful;
-use crate::placement::place_chunk;
+use crate::placement::{list_members, place_chunk};
 use crate::protocol::{MAX_BATCH_LENGTH, Request};
 use crate::replicas::{RETRY_DELAY, Replicas};
 use crate::single_flight::SingleFlight;
@@ -102,12 +102,38 @@ impl Repair {
     pub async fn replace_replica(&self, chunk: ChunkId, may_use_other_sites: bool) -> Result<(), ChunkError> {
         let data = match self.replicas.read_local(chunk, chunk.get_full_range()).await {
             Some(data) => data,
-            None if may_use_other_sites => self.replicas.read_from_any_node(chunk).await?,
+            None if may_use_other_sites => match self.replicas.read_from_any_node(chunk).await {
+                Ok(data) => data,
+                Err(_) => self.combine_replicas(chunk).await?,
+            },
             None => return Err(ChunkError::Unavailable),
         };
         self.write_own_replica(chunk, data).await?;
         self.store.counters.borrow_mut().repaired_chunk_count += 1;
         Ok(())
+    }
+
+    /// Takes each block of `chunk` from any replica of any site in which it is intact.
+    async fn combine_replicas(&self, chunk: ChunkId) -> Result<Bytes, ChunkError> {
+        let replicas = &self.replicas;
+        let nodes = replicas.layout.list_sites().flat_map(|site| list_members(&replicas.membership, site));
+        let mut holders: Vec<_> = replicas.find_holders(chunk, nodes.collect()).collect().await;
+        let mut data = Vec::with_capacity(chunk.get_length());
+        let mut failure_count = 0;
+        while data.len() < chunk.get_length() {
+            let holder = *holders.first().filter(|_| failure_count < holders.len()).ok_or(ChunkError::Unavailable)?;
+            match replicas.read_replica(holder, chunk, chunk.align_range(&(data.len()..data.len() + 1))).await {
+                Some(block) => {
+                    data.extend_from_slice(&block);
+                    failure_count = 0;
+                }
+                None => {
+                    holders.rotate_left(1);
+                    failure_count += 1;
+                }
+            }
+        }
+        Ok(data.into())
     }
 
     async fn write_own_replica(&self, chunk: ChunkId, data: Bytes) -> Result<(), ChunkError> {

@@ -293,6 +293,19 @@ fn corrupt_replicas_are_never_returned_and_are_repaired() {
 }
 
 #[test]
+fn the_intact_blocks_of_three_corrupt_replicas_are_combined() {
+    Simulation::run(6, async |simulation| {
+        let cluster = Cluster::start(simulation, 1, 3).await;
+        let (manifest, content) = cluster.write_file(MIB, ChunkOptions::default()).await;
+        simulation.sleep(REPAIR_TIME).await;
+        for (index, offset) in [(0, 100_000), (1, 500_000), (2, 900_000)] {
+            cluster.get_disk(get_home_node(index)).corrupt_byte(FIRST_SEGMENT, offset).unwrap();
+        }
+        cluster.assert_content(HOME, &manifest, &content).await;
+    });
+}
+
+#[test]
 fn the_index_is_rebuilt_from_the_segments_and_a_newer_segment_is_refused() {
     Simulation::run(7, async |simulation| {
         let cluster = Cluster::start(simulation, 1, 3).await;

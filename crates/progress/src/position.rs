@@ -109,7 +109,7 @@ pub struct SiteProgress {
     pub position: Option<SitePosition>,
     /// The position of each site, as this one has last heard it.
     pub peer_positions: Vec<SitePosition>,
-    /// One value per other site that is not retired, unless it lacks data of its import. `None` unless every shard answered, and for a restored site.
+    /// One value per other site that is not retired, unless it lacks data of its import or the age of a write is unknown. `None` unless every shard answered, and for a restored site.
     pub lag: Option<Vec<Lag>>,
     /// The shards without a reachable leader.
     pub unavailable_shards: Vec<ShardId>,

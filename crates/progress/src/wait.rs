@@ -1,18 +1,19 @@
 //! Waits until sites hold what others have written.
 
+use std::cell::Cell;
 use std::future::pending;
 use std::pin::pin;
 use std::rc::Rc;
 use std::time::Duration;
 
 use futures_util::FutureExt;
-use futures_util::future::{join_all, select, try_join_all};
+use futures_util::future::{Either, join_all, select, try_join_all};
 use pandofs_transport::ShardRouter;
 use pandofs_types::{SiteId, VersionVector};
 use serde::{Deserialize, Serialize};
 
 use crate::markers::AwaitedPosition;
-use crate::position::{ATTEMPT_TIMEOUT, get_reported_position, send_request};
+use crate::position::{ATTEMPT_TIMEOUT, get_reported_position, list_reported_positions, send_request};
 use crate::{AuditState, ProgressRequest, SitePosition, SyncError, get_site_position};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(25);
@@ -102,7 +103,7 @@ async fn wait_for_positions(
         .filter(|&&origin| requirement != Requirement::Merged && targets.iter().any(|&site| site != origin));
     let awaited =
         Vec::from_iter(awaited.map(|&origin| AwaitedPosition::new(router, origin, targets, required.get(origin))));
-    let wait = TargetWait { router, origins, required: &required, awaited: &awaited, requirement, deadline };
+    let wait = TargetWait::new(router, origins, &required, &awaited, requirement, deadline);
     let renewals = join_all(awaited.iter().map(AwaitedPosition::renew_periodically)).then(|_| pending());
     let sites = select(pin!(wait.poll_targets(targets)), pin!(renewals)).await.factor_first().0?;
     if origins.len() > 1 && requirement != Requirement::Merged {
@@ -125,9 +126,22 @@ struct TargetWait<'a> {
     awaited: &'a [AwaitedPosition<'a>],
     requirement: Requirement,
     deadline: Duration,
+    /// How long a target may take to answer before the first origin is asked for its position too.
+    relay_delay: Cell<Duration>,
 }
 
-impl TargetWait<'_> {
+impl<'a> TargetWait<'a> {
+    fn new(
+        router: &'a Rc<ShardRouter>,
+        origins: &'a [SiteId],
+        required: &'a VersionVector,
+        awaited: &'a [AwaitedPosition<'a>],
+        requirement: Requirement,
+        deadline: Duration,
+    ) -> Self {
+        Self { router, origins, required, awaited, requirement, deadline, relay_delay: Cell::new(ATTEMPT_TIMEOUT) }
+    }
+
     async fn poll_targets(&self, targets: &[SiteId]) -> Result<Vec<SyncedSite>, SyncError> {
         let (runtime, mut sites) = (&self.router.runtime, Vec::new());
         while let Some(&site) = targets.get(sites.len()) {
@@ -174,7 +188,11 @@ impl TargetWait<'_> {
     async fn get_target_position(&self, site: SiteId) -> Result<SitePosition, SyncError> {
         let (router, first_origin) = (self.router, self.origins.first().copied());
         let reporter = first_origin.filter(|_| site.to_index() >= router.layout.sites.len()).unwrap_or(site);
-        let result = get_reported_position(router, reporter, site, self.get_call_timeout()).await;
+        let request = pin!(get_reported_position(router, reporter, site, self.get_call_timeout()));
+        let result = match select(request, pin!(self.wait_for_heard_position(site))).await {
+            Either::Left((result, _)) => result,
+            Either::Right((position, _)) => return Ok(position),
+        };
         if result.is_err()
             && let Some(origin) = first_origin.filter(|&origin| origin != reporter)
             && get_site_position(router, origin, ATTEMPT_TIMEOUT)
@@ -184,6 +202,26 @@ impl TargetWait<'_> {
             return Err(SyncError::Unreachable { site, origin });
         }
         result
+    }
+
+    /// Returns once the first origin has heard from `site` after the start of this call. A mount need not reach other sites.
+    async fn wait_for_heard_position(&self, site: SiteId) -> SitePosition {
+        let Some(&origin) = self.origins.first().filter(|&&origin| origin != site) else { return pending().await };
+        let runtime = &self.router.runtime;
+        let start = runtime.get_monotonic_time();
+        runtime.sleep(self.relay_delay.get()).await;
+        loop {
+            let elapsed = runtime.get_monotonic_time() - start;
+            let positions = list_reported_positions(self.router, origin, ATTEMPT_TIMEOUT).await.unwrap_or_default();
+            let silence_time = positions.get(origin.to_index()).and_then(|own| own.silence_times.get(site.to_index()));
+            if silence_time.is_some_and(|&time| time < elapsed)
+                && let Some(position) = positions.get(site.to_index()).filter(|position| position.site_count > 0)
+            {
+                self.relay_delay.set(POLL_INTERVAL);
+                return position.clone();
+            }
+            runtime.sleep(4 * POLL_INTERVAL).await;
+        }
     }
 
     fn get_call_timeout(&self) -> Duration {
@@ -213,8 +251,7 @@ async fn wait_for_derived_operations(
             break;
         }
         operations.into_iter().for_each(|(origin, timestamp)| merged.raise(origin, timestamp));
-        let wait =
-            TargetWait { router, origins, required: &merged, awaited: &[], requirement: Requirement::Merged, deadline };
+        let wait = TargetWait::new(router, origins, &merged, &[], Requirement::Merged, deadline);
         wait.poll_targets(targets).await?;
     }
     Ok(())

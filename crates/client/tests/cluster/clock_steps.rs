@@ -90,15 +90,21 @@ fn the_lag_covers_a_write_after_a_clock_is_set_back_and_all_nodes_restart() {
         cluster.wait_for_replication().await;
         cluster.simulation.cut_link(AUSTIN, MUNICH);
         fixture.set_austin_clock(HOUR_NANOSECONDS / 60);
-        fixture.create_client(AUSTIN).write_file(b"f", b"content").await.unwrap();
+        cluster.simulation.drop_wan_file_data();
+        fixture.create_client(AUSTIN).write_file(b"f", &fixture.generate_bytes(2 << 20)).await.unwrap();
         cluster.simulation.sleep(5 * SECOND).await;
         fixture.set_austin_clock(0);
         for age in [30, 60, 90] {
             cluster.simulation.sleep(20 * SECOND).await;
             cluster.layout.list_nodes(AUSTIN).for_each(|node| cluster.restart_node(node));
             cluster.simulation.sleep(10 * SECOND).await;
-            let lag = fixture.get_lag_seconds().await;
-            assert!((age + 5..age + 70).contains(&lag), "lag={lag}, age={age}");
+            let lag = get_site_progress(&cluster.administrator, AUSTIN, 10 * SECOND).await.lag.unwrap();
+            assert!(lag.is_empty(), "no clock has measured the downtime, but lag={lag:?}, age={age}");
         }
+        cluster.simulation.heal_network();
+        cluster.simulation.drop_wan_file_data();
+        cluster.simulation.sleep(10 * SECOND).await;
+        let lag = fixture.get_lag_seconds().await;
+        assert!((105..170).contains(&lag), "lag={lag}");
     });
 }

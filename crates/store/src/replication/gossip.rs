@@ -70,10 +70,17 @@ impl Gossip {
         self.last_contact.iter().map(|&time| now - time).collect()
     }
 
-    /// Whether `site` hears `origin`, or another site that does.
+    /// Whether `site` hears `origin`, directly or through any number of other sites.
     pub fn is_reachable(&self, site: SiteId, origin: SiteId) -> bool {
-        let can_hear = |listener, sender| !self.get_position(listener).silent_sites.contains(&sender);
-        self.iterate().any(|(relay, _)| can_hear(site, relay) && can_hear(relay, origin))
+        let (mut reached, mut index) = (vec![site], 0);
+        while let Some(&listener) = reached.get(index) {
+            let silent_sites = &self.get_position(listener).silent_sites;
+            let senders = self.iterate().map(|(sender, _)| sender);
+            reached
+                .extend(Vec::from_iter(senders.filter(|each| !silent_sites.contains(each) && !reached.contains(each))));
+            index += 1;
+        }
+        reached.contains(&origin)
     }
 
     /// Pairs of an origin and a site that asks `site` to relay it. A pair with the origin `site` has one of `unchecked_peers`.

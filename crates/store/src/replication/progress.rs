@@ -57,16 +57,20 @@ impl Replication {
             position.settled.get(self.shards.site) >= last_trimmed.min(last_operation)
                 || !self.shards.router.layout.is_added_site(to) && !has_regressed(to, position)
         });
-        let lag = peers.map(|(to, position)| {
+        let own_index = self.shards.site.to_index();
+        let has_heard_peer =
+            positions.iter().enumerate().any(|(index, each)| index != own_index && each.site_count > 0);
+        let lag = peers.filter_map(|(to, position)| {
             let [merged, complete, settled] =
                 [&position.merged, &position.complete, &position.settled].map(|each| each.get(self.shards.site));
-            Lag {
+            let measure_age = |after| self.measure_age(leader, after, last_operation, has_heard_peer);
+            Some(Lag {
                 to,
-                metadata_age: self.measure_age(leader, merged, last_operation),
-                complete_age: self.measure_age(leader, complete, last_operation),
-                data_age: self.measure_age(leader, settled, last_operation),
+                metadata_age: measure_age(merged)?,
+                complete_age: measure_age(complete)?,
+                data_age: measure_age(settled)?,
                 data_bytes: if settled < last_operation { sum_volumes(leader, settled).byte_count } else { 0 },
-            }
+            })
         });
         Ok(ProgressReply { last_operation, lag: lag.collect(), ..ProgressReply::default() })
     }
@@ -96,11 +100,15 @@ impl Replication {
         positions
     }
 
-    /// The age of the first operation in `(after, through]`. It is zero only if there is none.
-    fn measure_age(&self, leader: &Leader, mut after: u64, through: u64) -> Duration {
+    /// The age of the first operation in `(after, through]`. It is zero only if there is none. Unless the site `has_heard_peer`, that of
+    /// an operation from before a restart of all nodes is unknown: their wall clocks can have omitted the downtime.
+    fn measure_age(&self, leader: &Leader, mut after: u64, through: u64, has_heard_peer: bool) -> Option<Duration> {
         while after < through {
             let segment = read_segment(&leader.table, self.shards.site, after, through, 4096);
             if let Some(item) = segment.items.iter().find(|item| !item.is_merge_record) {
+                if !has_heard_peer && !self.is_verified() && item.timestamp <= leader.inherited_operation {
+                    return None;
+                }
                 let (times, now) =
                     (self.commit_times[leader.shard.to_index()].borrow(), leader.runtime.get_monotonic_time());
                 let timestamp = self.shards.router.clock.generate_timestamp();
@@ -114,11 +122,11 @@ impl Replication {
                     age = age.min(max_age).max(timestamp.saturating_sub(item.timestamp));
                 }
                 let age = times.correct_age(Duration::from_nanos(age), item.timestamp, now, leader.started_at);
-                return age.max(Duration::from_millis(1));
+                return Some(age.max(Duration::from_millis(1)));
             }
             after = segment.through;
         }
-        Duration::ZERO
+        Some(Duration::ZERO)
     }
 }
 

@@ -56,6 +56,8 @@ pub(crate) struct Leader {
     pub term: u64,
     /// In monotonic time.
     pub started_at: Duration,
+    /// The position of the last operation of the earlier terms.
+    pub inherited_operation: u64,
     pub table: Table,
     pub runtime: SharedRuntime,
     pub transactions: RefCell<TransactionTable>,
@@ -99,6 +101,7 @@ impl Leader {
             shard: replica.shard,
             term,
             started_at: runtime.get_monotonic_time(),
+            inherited_operation: replica.marks.operation,
             leases: Leases::new(state.lease_ceiling, runtime.get_monotonic_time()),
             table: replica.table.clone(),
             runtime,

@@ -1,0 +1,9 @@
+# The random load reported versions as lost that its own calls had ended
+
+Found by the mode `sudden` of `tests/stress/file-data`.
+
+- **Symptom.** 4 of 26 runs reported up to two versions of survivors as lost. Each had been written shortly before another survivor deleted, overwrote or renamed over that name.
+- **Cause.** The load took the version that a call ends from an earlier `stat`. A merge can come between the two, and the call then rightly ends the new version.
+- **Fix.** Marker files bracket each operation. By causal order, they tell which operations can have arrived during a call, and only their versions count as ended by it.
+- **Cost.** The check cannot judge those versions: 352 of 2,201 in 15 runs. One of them was missing, and none of the others. That supports the cause, but does not prove it for the earlier runs.
+- **Test.** The load itself.

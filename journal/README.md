@@ -50,6 +50,7 @@ describe the code as it was when they were written. [The manual](../README.md#do
 ## File data, history and recovery
 
 - [File data](file-data.md)
+- [Chunks that are mostly overwritten](partly-dead-chunks.md)
 - [Fencing chunk writes by membership](fencing.md)
 - [Which versions to fetch, and in which order](fetch-order.md)
 - [Keeping what a remote change displaces](displaced-content.md)
@@ -57,6 +58,7 @@ describe the code as it was when they were written. [The manual](../README.md#do
 - [Recovery points](recovery-points.md)
 - [Successors at other paths](successors-at-other-paths.md)
 - [Completeness from the site's own rows](completeness-from-rows.md)
+- [Write activities in place of successors](write-activities.md)
 - [Retirement from history](retirement-from-history.md)
 - [Named snapshots](snapshots.md)
 - [Clones and tags](clones-and-tags.md)

@@ -35,8 +35,3 @@ Of the 86 cases that retire a site, 81 passed at the first run.
 - The former names of directories in `Displaced` rows are not read. If a site is lost within the lag of an upgrade, a file whose directory was recreated
   before the upgrade becomes empty, and its earlier content is in `lost+found`.
 - The conversion for 0.1.0 has a unit test, and has not run on a cluster of that release.
-- `full_site_frees_fallback_of_shared_backup_name` failed in one of nine runs since the reserve was opened to retirement, on a loaded machine. `site retire` ended with "munich does not
-  yet hold all writes of austin", and had not reported `b/model`. The unconfirmed guess is that its chunk had reached one replica of the full site: it then
-  counts as not lost, but cannot get its quorum. Six further runs with diagnostics did not show it.
-  The simulated test `a_full_site_keeps_a_fallback_whose_backup_is_replaced_below_a_renamed_ancestor` now fails with the same error in every run, and is ignored
-  until this is fixed. There, the survivor can read the whole new version, and the retirement finishes with that version once it has room. That supports the guess.

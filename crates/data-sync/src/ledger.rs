@@ -304,10 +304,11 @@ impl VersionLedger {
     /// `creations` can be those of any shards.
     pub fn record_creations(&mut self, creations: &Creations) {
         let successions = self.discards.values_mut().filter_map(|discard| discard.succession.as_mut());
-        successions.for_each(|succession| succession.find_successor(creations));
+        let last_creation = creations.find_last_position();
+        successions.for_each(|succession| succession.find_successor(last_creation));
     }
 
-    /// `successors` replace the earlier ones, and are sorted by uid and then by their discards.
+    /// `successors` replace the earlier ones, and are sorted by their discards.
     pub fn record_open_successors(&mut self, successors: &[OpenSuccessor]) {
         let successions = self.discards.values_mut().filter_map(|discard| discard.succession.as_mut());
         successions.for_each(|succession| succession.follow_open_successors(successors));

@@ -11,11 +11,11 @@
 //! | Rule | |
 //! |---|---|
 //! | R1. Target | The site fetches what its rows and its pending points need. If no *target* is pending, the present state becomes one. A target is replaced only if the newest state has lacked under half as many bytes for W. |
-//! | R2. Predecessors | A discarded version whose rewrite has started is a *predecessor*. A point needs it unless it is at or after the version with which that rewrite was discarded in turn. So is one whose user then creates any file, for W or until that file is closed. A point is *pending* while it is incomplete or lacks a predecessor. |
+//! | R2. Predecessors | A discarded version whose rewrite has started is a *predecessor*. A point needs it unless it is at or after the version with which that rewrite was discarded in turn. So is one after which the origin creates any file, for W or until that file is closed. A point is *pending* while it is incomplete or lacks a predecessor. |
 //! | R3. Settling | A point *settles* when it is not pending, and a complete point is W later than each discard of a missing version before it. The reported lag starts at the settled point. |
 //! | R4. `sync` | A call makes the origin write a *marker*, at which a merge stops and takes a point. The call succeeds when that point is not pending, and no missing version can still become its predecessor. |
 //! | R5. Retention | The *window* starts at the oldest point. A settled point stays until a point that is W later than the settling of its successor has settled. |
-//! | R6. Full site | A full site evicts the oldest versions that ended before its newest complete point, if that makes room. |
+//! | R6. Full site | A full site evicts the oldest versions that ended before its newest complete point and that no unfinished rewrite needs, if that makes room. |
 //!
 //! A snapshot of the tree is a point too, until it is complete. That of a manual or undo snapshot is never replaced, and `sync` waits for it.
 //!
@@ -37,7 +37,7 @@ mod successors;
 mod tests;
 mod tracker;
 
-pub use eviction::select_evictions;
+pub use eviction::{EvictionCandidate, select_evictions};
 pub use ledger::{
     DiscardFetch, Ending, Lifetime, MAX_URGENT_SUCCESSION_BYTES, MissingVersions, VersionEnd, VersionKey, VersionLedger,
 };

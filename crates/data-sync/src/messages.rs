@@ -114,7 +114,7 @@ pub struct FetchReport {
     pub creations_through: Option<u64>,
     /// Those after the settled point.
     pub creations: Creations,
-    /// The uids of those who have discarded a missing version, and are not known to have created a file within W.
+    /// The uids of those who have discarded a missing version, after which no creation is known.
     pub discarding_users: BTreeSet<u32>,
     pub is_out_of_space: bool,
     /// The commit timestamp at which a version was last skipped.

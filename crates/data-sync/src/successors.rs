@@ -1,5 +1,5 @@
 //! Rule R2 for a successor at another path, as in `rm step1; write step2`. Only the job knows which file that is, so it can be any
-//! that the discarding user creates within W.
+//! that the origin creates within W. The messages group creations by user, because release 0.4.0 counts only those of the discarding one.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -44,24 +44,24 @@ impl Creations {
         });
     }
 
-    /// The result passes [`Self::has_user`] for each of `uids`, even without a creation.
+    /// The result passes [`Self::has_user`] for each of `uids`, and gives each the last creation of any user.
     pub(crate) fn select_users(&self, uids: &BTreeSet<u32>) -> Self {
-        Self { ranges: uids.iter().map(|&uid| (uid, self.ranges.get(&uid).cloned().unwrap_or_default())).collect() }
+        let ranges = Vec::from_iter(self.find_last_position().map(|last| (last, last)));
+        Self { ranges: uids.iter().map(|&uid| (uid, ranges.clone())).collect() }
     }
 
     pub(crate) fn has_user(&self, uid: u32) -> bool {
         self.ranges.contains_key(&uid)
     }
 
-    fn has_position_after(&self, uid: u32, position: u64) -> bool {
-        self.ranges.get(&uid).into_iter().flatten().any(|&(_, last)| position < last)
+    pub(crate) fn find_last_position(&self) -> Option<u64> {
+        self.ranges.values().flatten().map(|&(_, last)| last).max()
     }
 }
 
-/// Files of one user that the origin has had open for writing. The rewrite window of their predecessors starts when they are closed.
+/// Files that the origin has had open for writing. The rewrite window of their predecessors starts when they are closed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct OpenSuccessor {
-    pub uid: u32,
     /// They can be the successors of the discards between these two positions.
     pub first_discard: u64,
     pub last_discard: u64,
@@ -82,15 +82,14 @@ pub(crate) struct Succession {
 
 impl Succession {
     /// Any later creation counts, because the difference of two positions does not measure W across an outage or a clock step.
-    pub fn find_successor(&mut self, creations: &Creations) {
-        self.has_successor = self.has_successor || creations.has_position_after(self.uid, self.position);
+    pub fn find_successor(&mut self, last_creation: Option<u64>) {
+        self.has_successor |= last_creation > Some(self.position);
     }
 
-    /// `successors` are sorted by uid, and then by their discards.
+    /// `successors` are sorted by their discards.
     pub fn follow_open_successors(&mut self, successors: &[OpenSuccessor]) {
-        let start = successors.partition_point(|each| (each.uid, each.last_discard) < (self.uid, self.position));
-        let matches =
-            successors[start..].iter().take_while(|each| each.uid == self.uid && each.first_discard <= self.position);
+        let start = successors.partition_point(|each| each.last_discard < self.position);
+        let matches = successors[start..].iter().take_while(|each| each.first_discard <= self.position);
         self.open_until = matches.map(|each| each.closed_at).max().unwrap_or(0);
     }
 

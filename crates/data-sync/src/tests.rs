@@ -185,9 +185,8 @@ fn a_target_is_replaced_only_by_a_state_that_has_lacked_under_half_as_much_for_t
 }
 
 #[test]
-fn a_deleted_version_is_needed_if_its_user_creates_a_file_within_the_window() {
-    for (uid, seconds, is_needed) in [(UID, WINDOW_SECONDS - 1, true), (UID, WINDOW_SECONDS + 1, false), (0, 1, false)]
-    {
+fn a_deleted_version_is_needed_if_any_user_creates_a_file_within_the_window() {
+    for (uid, seconds, is_needed) in [(UID, WINDOW_SECONDS - 1, true), (UID, WINDOW_SECONDS + 1, false), (0, 1, true)] {
         let mut site = Site::new();
         let version = site.write_file(1, 100);
         site.unlink_file(1);
@@ -486,11 +485,17 @@ fn calls_share_a_marker_and_lose_it_when_they_expire() {
 
 #[test]
 fn a_full_site_evicts_the_oldest_versions_only_if_that_makes_room() {
-    assert_eq!(select_evictions(&[20, 24, 24, 24], 24, 0), 2);
-    assert_eq!(select_evictions(&[20, 24, 24, 24], 24, 10), 1);
-    assert_eq!(select_evictions(&[24], 20, 0), 0, "the only earlier version is spared");
-    assert_eq!(select_evictions(&[24, 1, 1], 20, 0), 0, "fragments are no substitute for it");
-    assert_eq!(select_evictions(&[5, 24], 20, 0), 0);
+    let select = |sizes: &[u64], kept_size, missing_bytes, free_bytes| {
+        let candidates =
+            sizes.iter().map(|&byte_count| EvictionCandidate { byte_count, is_kept: byte_count == kept_size });
+        select_evictions(&Vec::from_iter(candidates), missing_bytes, free_bytes)
+    };
+    assert_eq!(select(&[20, 24, 24, 24], 0, 24, 0), [0, 1]);
+    assert_eq!(select(&[20, 24, 24, 24], 0, 24, 10), [0]);
+    assert_eq!(select(&[20, 24, 24, 24], 20, 24, 10), [1], "an unfinished rewrite keeps the oldest");
+    assert!(select(&[24], 0, 20, 0).is_empty(), "the only earlier version is spared");
+    assert!(select(&[24, 1, 1], 0, 20, 0).is_empty(), "fragments are no substitute for it");
+    assert!(select(&[5, 24], 0, 20, 0).is_empty());
 }
 
 #[test]

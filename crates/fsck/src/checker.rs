@@ -8,7 +8,7 @@ use pandofs_crdt::{
 use pandofs_namespace::rows::{AccessRace, CheckState, Header, LoggedMove, RowKey, TokenSecret, decode_displaced_row};
 use pandofs_protocol::limits::validate_name;
 use pandofs_protocol::{ShardMap, Touch};
-use pandofs_runtime::codec::{DecodeError, decode, encode};
+use pandofs_runtime::codec::{DecodeError, Extensions, decode, encode};
 use pandofs_transport::{Layout, ShardId, SiteId};
 
 use crate::SiteReport;
@@ -132,7 +132,7 @@ impl SiteChecker {
             RowKey::Link { inode, link_id } => {
                 self.overflow_rows.entry(inode).or_default().links.push((link_id, decode(value)?))
             }
-            RowKey::Touched { .. } => drop(decode::<Vec<Touch>>(value)?),
+            RowKey::Touched { .. } => drop(decode::<(Vec<Touch>, Extensions)>(value)?),
             RowKey::Displaced { .. } => drop(decode_displaced_row(value)?),
             RowKey::Retained { .. } | RowKey::Incomplete { .. } | RowKey::SplitRequest(_) => {}
             RowKey::LoggedMove { slot } => {

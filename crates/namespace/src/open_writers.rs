@@ -1,10 +1,11 @@
-//! Tells other sites since when each user has had files open for writing. Such a file can be the fragment of a rewrite.
+//! Tells other sites since when files have been open for writing, and the shards of this site since when an origin keeps changing
+//! paths. Those are the activities of [`crate::unfinished_rewrites`].
 
 use std::collections::BTreeSet;
 use std::rc::Rc;
 use std::time::Duration;
 
-use futures_util::future::{select_ok, try_join_all};
+use futures_util::future::{join_all, select_ok, try_join_all};
 use pandofs_crdt::Inode;
 use pandofs_store::{Store, StoreError};
 use pandofs_transport::{RouteError, Service, ShardId, ShardRequest, ShardRouter, SiteId, register_shard_service};
@@ -14,9 +15,8 @@ use crate::application::NodeState;
 use crate::collection::leases::are_leases_restored;
 use crate::delegation::DelegationRow;
 use crate::file::File;
+use crate::unfinished_rewrites::{ChainStarts, round_to_interval};
 
-/// The times of opening are rounded to this part of the rewrite window, which bounds their number.
-pub(crate) const INTERVALS_PER_WINDOW: u32 = 8;
 const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(2);
 const CALL_TIMEOUT: Duration = Duration::from_secs(5);
 /// The files of a client count as closed after this much silence, as after a crash of its host.
@@ -29,23 +29,42 @@ enum WriterRequest {
     List { opened_from: u64 },
     /// From an administrator: the shard keeps no version of `origin` up to `position` for an unfinished rewrite.
     Release { origin: SiteId, position: u64 },
-    /// From a site that cannot reach `origin`: the receiver sends `List` to all its shards.
-    Relay { origin: SiteId, opened_from: u64 },
-}
-
-/// The files of one owner that were opened for writing, or whose delegations were granted, in one interval.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub(crate) struct OpenWriter {
-    pub uid: u32,
-    /// The start of the interval.
-    pub opened_at: u64,
+    /// From a site that cannot reach `origin`. The receiver asks it, or else the sites that are not in `visited`.
+    Relay { origin: SiteId, opened_from: u64, visited: Vec<SiteId> },
+    /// From another shard of the same site, or from a site that looks for a relay.
+    ListChains { origin: SiteId },
 }
 
 #[derive(Default, Serialize, Deserialize)]
 pub(crate) struct OpenWriters {
-    pub writers: BTreeSet<OpenWriter>,
+    /// The rounded timestamps at which files were opened for writing, or their delegations were granted.
+    pub openings: BTreeSet<u64>,
     /// At least the position of the last write of each file that is closed.
     pub last_operation: u64,
+}
+
+/// What some shards have found in the touches of one origin.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub(crate) struct ChainReport {
+    /// Those of the lasting chains.
+    pub starts: ChainStarts,
+    /// The discards up to this position are followed by no other lasting chain.
+    pub known_through: u64,
+}
+
+impl ChainReport {
+    fn combine(mut self, other: Self) -> Self {
+        self.starts.add_all(&other.starts);
+        self.known_through = self.known_through.min(other.known_through);
+        self
+    }
+}
+
+/// Has the part that the request asks for.
+#[derive(Default, Serialize, Deserialize)]
+struct WriterReply {
+    writers: OpenWriters,
+    chains: ChainReport,
 }
 
 pub(crate) fn serve_open_writers(store: &Rc<Store>, state: Rc<NodeState>) {
@@ -55,32 +74,41 @@ pub(crate) fn serve_open_writers(store: &Rc<Store>, state: Rc<NodeState>) {
     });
 }
 
-async fn serve_request(state: &NodeState, shard: ShardId, request: WriterRequest) -> Result<OpenWriters, StoreError> {
+async fn serve_request(state: &NodeState, shard: ShardId, request: WriterRequest) -> Result<WriterReply, StoreError> {
     let store = state.store.upgrade().ok_or(StoreError::Aborted)?;
     store.reads.wait_for_acknowledged(shard).await?;
     let opened_from = match request {
         WriterRequest::List { opened_from } => opened_from,
         WriterRequest::Release { origin, position } => {
             state.released_rewrites.borrow_mut().raise(origin, position);
-            return Ok(OpenWriters::default());
+            return Ok(WriterReply::default());
         }
-        WriterRequest::Relay { origin, opened_from } => return query_origin(&store.router, origin, opened_from).await,
+        WriterRequest::Relay { origin, opened_from, visited } => {
+            let writers = query_origin(&store, shard, origin, opened_from, visited).await?;
+            return Ok(WriterReply { writers, ..WriterReply::default() });
+        }
+        WriterRequest::ListChains { origin } => {
+            return Ok(WriterReply { chains: get_chain_report(state, shard, origin), ..WriterReply::default() });
+        }
     };
     if !are_leases_restored(&store, shard) {
         return Err(StoreError::Aborted);
     }
-    let (table, mut writers) = (state.get_table(shard), BTreeSet::new());
-    let interval = (store.attachments.get_rewrite_window() / INTERVALS_PER_WINDOW).as_nanos().max(1) as u64;
+    let (table, mut openings, window) =
+        (state.get_table(shard), BTreeSet::new(), store.attachments.get_rewrite_window());
     let (files, last_operation) = (list_open_files(state, &store, shard)?, store.attachments.get_last_operation(shard));
     for slice in files.chunks(ROWS_PER_SLICE) {
-        for &(inode, opened_at) in slice.iter().filter(|(_, opened_at)| *opened_at >= opened_from) {
-            let (Ok(file), opened_at) = (File::load(inode, &mut &table), opened_at - opened_at % interval);
-            let file = file.filter(|file| !file.record.is_deleted());
-            writers.extend(file.map(|file| OpenWriter { uid: file.get_ownership().uid, opened_at }));
+        for &(inode, opened_at) in slice {
+            let Ok(file) = File::load(inode, &mut &table);
+            let Some(file) = file.filter(|file| !file.record.is_deleted()) else { continue };
+            // A file that is renamed while it is open can replace another one.
+            let times = file.record.links.iter().map(|link| link.timestamp.time).chain([opened_at]);
+            let times = times.filter(|&time| time >= opened_at.max(opened_from));
+            openings.extend(times.map(|time| round_to_interval(time, window)));
         }
         store.router.runtime.yield_now().await;
     }
-    Ok(OpenWriters { writers, last_operation })
+    Ok(WriterReply { writers: OpenWriters { openings, last_operation }, ..WriterReply::default() })
 }
 
 /// Each with the timestamp of an opening. The delegations add the files with unsaved edits, and those of clients of release 0.4.0.
@@ -94,36 +122,73 @@ fn list_open_files(state: &NodeState, store: &Store, shard: ShardId) -> Result<V
     Ok(files)
 }
 
-/// Those of all shards of `origin`, from the timestamp `opened_from` on. If it does not answer, the leaders of `shard` at the
-/// third sites relay the request. There are none while a node of release 0.4.0 can run.
+/// Those of all shards of `origin`, from the timestamp `opened_from` on. There are none while a node of release 0.4.0 can run.
 pub(crate) async fn list_open_writers(
     store: &Store,
     shard: ShardId,
     origin: SiteId,
     opened_from: u64,
 ) -> Result<OpenWriters, StoreError> {
-    let router = &store.router;
-    if !router.network.get_protocol_gate().is_open() {
+    if !store.router.network.get_protocol_gate().is_open() {
         return Ok(OpenWriters::default());
     }
-    let result = query_origin(router, origin, opened_from).await;
-    let is_relay = |&site: &SiteId| site != origin && site != store.site;
-    let relays = Vec::from_iter(router.layout.list_sites().filter(is_relay));
-    if result.is_ok() || relays.is_empty() {
-        return result;
-    }
-    let (request, timeout) = (WriterRequest::Relay { origin, opened_from }, CALL_TIMEOUT + ATTEMPT_TIMEOUT);
-    let call_relay =
-        |site| Box::pin(router.call_with_retries(site, shard, Service::OpenWriters, &request, timeout, timeout));
-    Ok(select_ok(relays.into_iter().map(call_relay)).await?.0)
+    query_origin(store, shard, origin, opened_from, Vec::new()).await
 }
 
-async fn query_origin(router: &Rc<ShardRouter>, origin: SiteId, opened_from: u64) -> Result<OpenWriters, StoreError> {
-    let replies = send_to_shards(router, origin, WriterRequest::List { opened_from }).await?;
-    Ok(OpenWriters {
-        last_operation: replies.iter().map(|reply| reply.last_operation).max().unwrap_or(0),
-        writers: replies.into_iter().flat_map(|reply| reply.writers).collect(),
-    })
+/// If `origin` does not answer, the leaders of `shard` at the sites that are not in `visited` relay the request.
+async fn query_origin(
+    store: &Store,
+    shard: ShardId,
+    origin: SiteId,
+    opened_from: u64,
+    mut visited: Vec<SiteId>,
+) -> Result<OpenWriters, StoreError> {
+    let router = &store.router;
+    let error = match send_to_shards(router, origin, WriterRequest::List { opened_from }).await {
+        Ok(replies) => {
+            let last_operation = replies.iter().map(|reply| reply.writers.last_operation).max().unwrap_or(0);
+            let openings = replies.into_iter().flat_map(|reply| reply.writers.openings).collect();
+            return Ok(OpenWriters { openings, last_operation });
+        }
+        Err(error) => error,
+    };
+    // A relay passes the request only to sites that this one does not reach, or their number would grow with each step.
+    visited.extend([store.site, origin]);
+    let probe_site = async |site| {
+        let (request, timeout) = (WriterRequest::ListChains { origin }, ATTEMPT_TIMEOUT);
+        let reply = router.call_with_retries(site, shard, Service::OpenWriters, &request, timeout, timeout).await;
+        reply.ok().map(|_: WriterReply| site)
+    };
+    let unvisited = Vec::from_iter(router.layout.list_sites().filter(|site| !visited.contains(site)));
+    let relays = Vec::from_iter(join_all(unvisited.iter().copied().map(probe_site)).await.into_iter().flatten());
+    if relays.is_empty() {
+        return Err(error);
+    }
+    visited.extend(&relays);
+    let request = WriterRequest::Relay { origin, opened_from, visited };
+    let timeout = (CALL_TIMEOUT + ATTEMPT_TIMEOUT) * (1 + unvisited.len() - relays.len()) as u32;
+    let call_relay =
+        |site| Box::pin(router.call_with_retries(site, shard, Service::OpenWriters, &request, timeout, timeout));
+    let (reply, _): (WriterReply, _) = select_ok(relays.into_iter().map(call_relay)).await?;
+    Ok(reply.writers)
+}
+
+/// That of all shards of this site for `origin`, or only that of `shard` while a node of release 0.4.0 can run.
+pub(crate) async fn load_chain_report(
+    state: &NodeState,
+    store: &Store,
+    shard: ShardId,
+    origin: SiteId,
+) -> Result<ChainReport, StoreError> {
+    if !store.router.network.get_protocol_gate().is_open() {
+        return Ok(get_chain_report(state, shard, origin));
+    }
+    let replies = send_to_shards(&store.router, store.site, WriterRequest::ListChains { origin }).await?;
+    Ok(replies.into_iter().map(|reply| reply.chains).reduce(ChainReport::combine).unwrap_or_default())
+}
+
+fn get_chain_report(state: &NodeState, shard: ShardId, origin: SiteId) -> ChainReport {
+    state.chain_reports.borrow().get(&(shard, origin)).cloned().unwrap_or_default()
 }
 
 /// Makes the shard leaders of `site` give up the versions that they keep for the unfinished rewrites of `origin` up to `position`.
@@ -143,7 +208,7 @@ async fn send_to_shards(
     router: &Rc<ShardRouter>,
     site: SiteId,
     request: WriterRequest,
-) -> Result<Vec<OpenWriters>, StoreError> {
+) -> Result<Vec<WriterReply>, StoreError> {
     let shards = router.layout.list_shards().filter(|&shard| shard != ShardId::TOPOLOGY);
     let call_shard =
         |shard| router.call_with_retries(site, shard, Service::OpenWriters, &request, ATTEMPT_TIMEOUT, CALL_TIMEOUT);

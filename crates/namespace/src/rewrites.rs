@@ -57,7 +57,7 @@ pub struct DiscardedVersion {
     pub version: Predecessor,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct PathHash(pub(crate) [u8; 8]);
 
 impl PathHash {

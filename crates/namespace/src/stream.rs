@@ -32,6 +32,7 @@ const PATH_HASH_TAG: u8 = 1;
 const DISCARD_TAG: u8 = 2;
 const FILESET_TAG: u8 = 3;
 const DISCARDED_VERSION_TAG: u8 = 8;
+const PARENT_PATH_HASH_TAG: u8 = 9;
 const OWNERSHIP_TAG: u8 = 16;
 
 /// What the origin states about an operation.
@@ -47,6 +48,8 @@ pub(crate) struct Annotations {
     pub discard: Option<DiscardContext>,
     /// For an operation that deletes, truncates or shortens a version of its origin.
     pub discarded_version: Option<Predecessor>,
+    /// For an unlink of a regular file.
+    pub parent_path_hash: Option<PathHash>,
 }
 
 /// One for each of the `touched_parents` of an operation.
@@ -74,7 +77,8 @@ pub(crate) fn publish_operation(
 }
 
 pub(crate) fn encode_operation(operation: &Operation, annotations: &Annotations, is_rewrite: bool) -> Bytes {
-    let Annotations { listing_changes, context, predecessor, path_hash, discard, discarded_version } = annotations;
+    let Annotations { listing_changes, context, predecessor, path_hash, discard, discarded_version, parent_path_hash } =
+        annotations;
     let is_write = matches!(operation.change, Change::File(FileChange::Write { .. }));
     let is_creation = matches!(operation.change, Change::File(FileChange::Create { kind: FileKind::Regular, .. }));
     let flags = u8::from(is_creation) * CREATION_FLAG
@@ -86,6 +90,7 @@ pub(crate) fn encode_operation(operation: &Operation, annotations: &Annotations,
     path_hash.iter().for_each(|path_hash| extensions.set(PATH_HASH_TAG, path_hash));
     discard.iter().for_each(|discard| extensions.set(DISCARD_TAG, discard));
     discarded_version.iter().for_each(|version| extensions.set(DISCARDED_VERSION_TAG, version));
+    parent_path_hash.iter().for_each(|path_hash| extensions.set(PARENT_PATH_HASH_TAG, path_hash));
     context.iter().flat_map(|context| context.ownership).for_each(|each| extensions.set(OWNERSHIP_TAG, &each));
     encode(&(STREAM_VERSION | flags, operation, listing_changes, context, extensions))
 }
@@ -188,7 +193,11 @@ fn decode_current_version(body: &[u8]) -> Result<(Operation, Annotations), Decod
         probe!("namespace.predecessor_received" with (operation.inode, inode));
     }
     let (discard, discarded_version) = (extensions.get(DISCARD_TAG), extensions.get(DISCARDED_VERSION_TAG));
-    Ok((operation, Annotations { listing_changes, context, predecessor, path_hash, discard, discarded_version }))
+    let parent_path_hash = extensions.get(PARENT_PATH_HASH_TAG);
+    Ok((
+        operation,
+        Annotations { listing_changes, context, predecessor, path_hash, discard, discarded_version, parent_path_hash },
+    ))
 }
 
 /// The operation of a `payload` of any version.

@@ -1,32 +1,26 @@
-//! Deletes the [touches](crate::touches) that have left the recovery window, except those whose rewrite can be unfinished.
-//!
-//! The rewrite window of a discarded version starts when its rewrite ends. Until then the touch stays, and keeps the chunks:
-//!
-//! - while the origin has a file of the same owner open for writing that it has opened within a rewrite window of the discard;
-//! - while the origin keeps changing the file or its name. That includes a job that is aborted and restarted. Any of its attempts can
-//!   be whole, so the first, the largest and the last discarded version stay.
+//! Deletes the [touches](crate::touches) that have left the recovery window, except those of [unfinished rewrites](crate::unfinished_rewrites).
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::rc::Rc;
 use std::time::Duration;
 
 use bytes::Bytes;
 use futures_util::future::{join, join_all};
-use pandofs_chunks::Manifest;
-use pandofs_crdt::{Inode, Location};
 use pandofs_data_sync::OpenSuccessor;
-use pandofs_protocol::{Touch, TouchKind, VersionId};
-use pandofs_runtime::codec::encode;
-use pandofs_runtime::{HashMap, probe};
+use pandofs_runtime::probe;
 use pandofs_storage::{KeyRange, ScanLimit, Table};
 use pandofs_store::{Store, StoreError, Write, WriteBatch};
 use pandofs_transport::{ShardId, SiteId};
 
 use crate::application::NodeState;
-use crate::open_writers::{INTERVALS_PER_WINDOW, OpenWriter, OpenWriters, list_open_writers};
-use crate::rows::{decode_stored, ranges};
+use crate::open_writers::{ChainReport, OpenWriters, list_open_writers, load_chain_report};
+use crate::rows::ranges;
+use crate::touches::TouchRow;
+use crate::unfinished_rewrites::{ChainStarts, INTERVALS_PER_WINDOW, KeptVersions, RewriteChains, WriteActivities};
 
 const RELEASE_INTERVAL: Duration = Duration::from_secs(1);
+/// A scan reads all touches of its origin, so the next one starts at least this many times its duration later.
+const SCAN_INTERVAL_FACTOR: u32 = 10;
 const PAGE_LIMIT: ScanLimit = ScanLimit { row_count: 512, byte_count: 1 << 20 };
 
 /// Runs while this node leads `shard`.
@@ -34,8 +28,9 @@ pub(crate) async fn release_touches(state: Rc<NodeState>, store: Rc<Store>, shar
     let table = state.get_table(shard);
     let peers = store.router.layout.list_sites().filter(|&origin| origin != store.site && shard != ShardId::TOPOLOGY);
     let releases = peers.map(|origin| {
-        let (writers, known_from) = Default::default();
-        OriginRelease { store: &store, table: &table, shard, origin, writers, known_from }.run_passes()
+        let (writers, known_from, next_scan_at) = Default::default();
+        OriginRelease { state: &state, store: &store, table: &table, shard, origin, writers, known_from, next_scan_at }
+            .run_passes()
     });
     join(join_all(releases), release_unconditionally(&state, &store, shard, &table)).await;
 }
@@ -74,7 +69,7 @@ async fn commit_writes(store: &Store, shard: ShardId, writes: WriteBatch) -> Res
     Ok(())
 }
 
-/// What a shard knows about an [`OpenWriter`].
+/// What a shard knows about the files that the origin has opened for writing in one interval.
 struct WriterState {
     /// It can be the successor of the discards from this position on.
     first_discard: u64,
@@ -82,24 +77,19 @@ struct WriterState {
     closed_at: Option<(u64, Duration)>,
 }
 
-/// The versions that were discarded under one name.
-struct DiscardChain {
-    /// The timestamps of the first and of the last.
-    ends: [VersionId; 2],
-    /// Its byte count and timestamp.
-    largest: (u64, VersionId),
-    is_continued: bool,
-}
-
 /// The release of the touches of one origin on one shard, for one term of its leader.
 struct OriginRelease<'a> {
+    state: &'a NodeState,
     store: &'a Store,
     table: &'a Table,
     shard: ShardId,
     origin: SiteId,
-    writers: BTreeMap<OpenWriter, WriterState>,
+    /// By the start of their interval.
+    writers: BTreeMap<u64, WriterState>,
     /// The writers that were closed up to this position are unknown.
     known_from: Option<u64>,
+    /// In monotonic time.
+    next_scan_at: Duration,
 }
 
 impl OriginRelease<'_> {
@@ -119,43 +109,55 @@ impl OriginRelease<'_> {
     async fn run_pass(&mut self) -> Result<(), StoreError> {
         let (attachments, all_rows) =
             (&self.store.attachments, ranges::get_touched_range(Some((self.origin, u64::MAX))));
+        let through = attachments.get_releasable(self.shard).get(self.origin);
         let Some((_, first_row)) = self.table.scan(&all_rows, ScanLimit::with_row_count(1)).pop() else {
             self.writers.clear();
             attachments.set_open_successors(self.shard, self.origin, Vec::new());
+            self.publish_report(ChainReport { starts: ChainStarts::default(), known_through: through });
             return Ok(());
         };
         if attachments.is_retiring(self.shard, self.origin) {
             return Ok(());
         }
-        let first_time = decode_stored::<Vec<Touch>>(&first_row).iter().map(|touch| touch.time).min().unwrap_or(0);
+        let first_time = TouchRow::decode(&first_row).touches.iter().map(|touch| touch.time).min().unwrap_or(0);
         let opened_from = first_time.saturating_sub(2 * self.get_window().as_nanos() as u64);
-        let through = attachments.get_releasable(self.shard).get(self.origin);
         let writers = list_open_writers(self.store, self.shard, self.origin, opened_from).await;
         let knows_writers = writers.is_ok_and(|writers| self.update_writers(writers, through));
+        let start = self.store.router.runtime.get_monotonic_time();
+        if start < self.next_scan_at {
+            return Ok(());
+        }
         let expired = ranges::get_touched_range(Some((self.origin, through)));
-        let unexpired = KeyRange { start: expired.end.clone().unwrap_or_default(), end: all_rows.end };
-        let continued = self.list_continued_versions(&expired, unexpired).await;
-        let mut range = expired;
+        let recent = KeyRange { start: expired.end.clone().unwrap_or_default(), end: all_rows.end };
+        let mut kept = self.select_versions(&expired, recent, knows_writers).await;
+        self.next_scan_at = start + (self.store.router.runtime.get_monotonic_time() - start) * SCAN_INTERVAL_FACTOR;
+        self.publish_report(ChainReport { starts: kept.activities.chain_starts.clone(), known_through: through });
+        if self.table.scan(&expired, ScanLimit::with_row_count(1)).is_empty() {
+            return Ok(());
+        }
+        // A file that was moved to its path is on another shard than its rewrite.
+        let report = load_chain_report(self.state, self.store, self.shard, self.origin).await?;
+        kept.activities.chain_starts.add_all(&report.starts);
+        self.trim_rows(expired, &kept, if knows_writers { report.known_through } else { 0 }).await
+    }
+
+    fn publish_report(&self, report: ChainReport) {
+        self.state.chain_reports.borrow_mut().insert((self.shard, self.origin), report);
+    }
+
+    async fn trim_rows(&self, mut range: KeyRange, kept: &KeptVersions, known_through: u64) -> Result<(), StoreError> {
         while let Some(rows) = self.read_page(&mut range).await {
             let mut writes = WriteBatch::default();
-            for (key, touches) in rows {
-                let is_kept = |&(touch, is_discard): &(&Touch, bool)| {
-                    is_discard && (!knows_writers || continued.contains(&touch.version.timestamp))
-                        || self.has_writer(touch, is_discard)
-                };
-                let kept = Vec::from_iter(list_endings(&touches).filter(is_kept).map(|(touch, _)| touch));
-                probe!("namespace.touch_kept_for_rewrite" if !kept.is_empty());
-                // A kept touch needs the write that has ended it, to be classified again.
-                let has_kept =
-                    |touch: &&Touch| kept.iter().any(|each| (each.inode, each.time) == (touch.inode, touch.time));
-                let remaining = Vec::from_iter(touches.iter().filter(has_kept));
-                if remaining.is_empty() {
+            for (key, row) in rows {
+                let remaining = kept.trim_row(&row, known_through);
+                probe!("namespace.touch_kept_for_rewrite" if !remaining.touches.is_empty());
+                if remaining.touches.is_empty() {
                     writes.push(Write::Delete { key });
-                } else if remaining.len() < touches.len() {
-                    writes.push(Write::Put { key, value: encode(&remaining) });
+                } else if remaining != row {
+                    writes.push(Write::Put { key, value: remaining.encode() });
                 }
             }
-            if !writes.is_empty() && !attachments.is_retiring(self.shard, self.origin) {
+            if !writes.is_empty() && !self.store.attachments.is_retiring(self.shard, self.origin) {
                 commit_writes(self.store, self.shard, writes).await?;
             }
         }
@@ -163,20 +165,17 @@ impl OriginRelease<'_> {
     }
 
     /// The touches up to the position `through` have left the recovery window. Returns whether all their writers are known.
-    fn update_writers(&mut self, OpenWriters { writers, last_operation }: OpenWriters, through: u64) -> bool {
+    fn update_writers(&mut self, OpenWriters { openings, last_operation }: OpenWriters, through: u64) -> bool {
         let (now, window) = (self.store.router.runtime.get_monotonic_time(), self.get_window());
-        // Timestamps do not measure the window across an outage or a clock step, but the origin's aged position does.
-        let aged = Some(self.store.attachments.get_aged_position(self.shard, self.origin)).filter(|&aged| aged > 0);
-        for &writer in &writers {
-            let first_discard = writer.opened_at.saturating_sub(window.as_nanos() as u64).min(aged.unwrap_or(u64::MAX));
-            self.writers.entry(writer).or_insert(WriterState { first_discard, closed_at: None });
+        for &opened_at in &openings {
+            let first_discard = find_first_discard(self.store, self.shard, self.origin, opened_at);
+            self.writers.entry(opened_at).or_insert(WriterState { first_discard, closed_at: None });
         }
-        self.writers.retain(|writer, state| {
-            state.closed_at = state.closed_at.or(Some((last_operation, now))).filter(|_| !writers.contains(writer));
+        self.writers.retain(|opened_at, state| {
+            state.closed_at = state.closed_at.or(Some((last_operation, now))).filter(|_| !openings.contains(opened_at));
             state.closed_at.is_none_or(|(position, time)| through < position || now < time + window)
         });
-        let successors = self.writers.iter().map(|(&OpenWriter { uid, opened_at }, state)| OpenSuccessor {
-            uid,
+        let successors = self.writers.iter().map(|(opened_at, state)| OpenSuccessor {
             first_discard: state.first_discard,
             last_discard: opened_at + (window / INTERVALS_PER_WINDOW).as_nanos() as u64,
             closed_at: state.closed_at.map_or(u64::MAX, |(position, _)| position),
@@ -185,66 +184,35 @@ impl OriginRelease<'_> {
         *self.known_from.get_or_insert(last_operation) <= through
     }
 
-    /// Whether a known writer has opened its file while the version of `touch` was current, or soon after its discard.
-    fn has_writer(&self, touch: &Touch, is_discard: bool) -> bool {
-        let (uid, window) = (touch.version.ownership.uid, self.get_window().as_nanos() as u64);
-        let start = touch.version.timestamp.time.max(touch.time.saturating_sub(window));
-        let first = OpenWriter { uid, opened_at: start.saturating_sub(window / u64::from(INTERVALS_PER_WINDOW)) };
-        let mut writers = self.writers.range(first..=OpenWriter { uid, opened_at: u64::MAX });
-        writers.any(|(writer, state)| touch.time >= if is_discard { state.first_discard } else { writer.opened_at })
+    async fn select_versions(&self, expired: &KeyRange, recent: KeyRange, knows_writers: bool) -> KeptVersions {
+        let (mut chains, mut chain_starts, rewrite_window) =
+            (RewriteChains::default(), ChainStarts::default(), self.get_window());
+        self.visit_rows(expired.clone(), |row| chains.add_path_hashes(row)).await;
+        self.visit_rows(expired.clone(), |row| chains.add_expired_row(row)).await;
+        let mut add_start = |timestamp, name_bit| chain_starts.add_start(timestamp, name_bit, rewrite_window);
+        self.visit_rows(recent, |row| chains.add_recent_row(row, &mut add_start)).await;
+        let openings = self.writers.iter().map(|(&opened_at, state)| (opened_at, state.first_discard)).collect();
+        chains.select_versions(WriteActivities { rewrite_window, openings, chain_starts }, knows_writers)
     }
 
-    /// The timestamps of the discarded versions in the rows `expired` that stay, because a row in `unexpired` has their file or name.
-    async fn list_continued_versions(&self, expired: &KeyRange, mut unexpired: KeyRange) -> BTreeSet<VersionId> {
-        let (mut chains, mut range) = (HashMap::<Location, DiscardChain>::default(), expired.clone());
-        let mut locations = HashMap::<Inode, Location>::default();
+    async fn visit_rows(&self, mut range: KeyRange, mut visit: impl FnMut(&TouchRow)) {
         while let Some(rows) = self.read_page(&mut range).await {
-            for (touch, _) in rows.iter().flat_map(|(_, touches)| list_endings(touches)).filter(|(_, each)| *each) {
-                let Some(location) = &touch.location else { continue };
-                let (timestamp, largest) = (touch.version.timestamp, (count_bytes(touch), touch.version.timestamp));
-                let first = DiscardChain { ends: [timestamp; 2], largest, is_continued: false };
-                let chain = chains.entry(location.clone()).or_insert(first);
-                chain.ends = [chain.ends[0].min(timestamp), chain.ends[1].max(timestamp)];
-                chain.largest = chain.largest.max(largest);
-                locations.insert(touch.inode, location.clone());
-            }
+            rows.iter().for_each(|(_, row)| visit(row));
         }
-        while !chains.is_empty()
-            && let Some(rows) = self.read_page(&mut unexpired).await
-        {
-            for touch in rows.iter().flat_map(|(_, touches)| touches) {
-                for location in touch.location.iter().chain(locations.get(&touch.inode)) {
-                    chains.get_mut(location).into_iter().for_each(|chain| chain.is_continued = true);
-                }
-            }
-        }
-        let continued = chains.into_values().filter(|chain| chain.is_continued);
-        continued.flat_map(|DiscardChain { ends: [first, last], largest, .. }| [first, last, largest.1]).collect()
     }
 
     /// Removes the first rows from `range`, and returns them. `None` if there are none.
-    async fn read_page(&self, range: &mut KeyRange) -> Option<Vec<(Bytes, Vec<Touch>)>> {
+    async fn read_page(&self, range: &mut KeyRange) -> Option<Vec<(Bytes, TouchRow)>> {
         self.store.router.runtime.yield_now().await;
         let rows = self.table.scan(range, PAGE_LIMIT);
         *range = range.start_after(&rows.last()?.0);
-        Some(rows.into_iter().map(|(key, value)| (key, decode_stored(&value))).collect())
+        Some(rows.into_iter().map(|(key, value)| (key, TouchRow::decode(&value))).collect())
     }
 }
 
-/// The touches of one row that overwrite or unlink a version with chunks, each with whether it leaves fewer bytes.
-fn list_endings(touches: &[Touch]) -> impl Iterator<Item = (&Touch, bool)> {
-    let is_ending = |touch: &Touch| matches!(touch.kind, TouchKind::Overwritten | TouchKind::Unlinked);
-    touches.iter().enumerate().filter(move |(_, touch)| is_ending(touch)).filter_map(|(index, touch)| {
-        let byte_count = Some(count_bytes(touch)).filter(|&byte_count| byte_count > 0)?;
-        let mut same_call =
-            touches[index..].iter().take_while(|each| (each.inode, each.time) == (touch.inode, touch.time));
-        let write = same_call.find(|each| each.kind == TouchKind::Written);
-        Some((touch, write.is_none_or(|write| count_bytes(write) < byte_count)))
-    })
-}
-
-/// 0 if the version of `touch` has no chunks.
-fn count_bytes(touch: &Touch) -> u64 {
-    let manifest = Manifest::decode(touch.version.manifest.clone()).ok().filter(Manifest::has_chunks);
-    manifest.map_or(0, |manifest| manifest.get_allocated_bytes())
+/// The position of the first discard that a file can succeed which `origin` has just opened, at `opened_at`.
+fn find_first_discard(store: &Store, shard: ShardId, origin: SiteId, opened_at: u64) -> u64 {
+    // Timestamps do not measure the window across an outage or a clock step, but the origin's aged position does.
+    let aged = Some(store.attachments.get_aged_position(shard, origin)).filter(|&aged| aged > 0);
+    opened_at.saturating_sub(store.attachments.get_rewrite_window().as_nanos() as u64).min(aged.unwrap_or(u64::MAX))
 }

@@ -10,15 +10,105 @@ use bytes::Bytes;
 use pandofs_chunks::Manifest;
 use pandofs_crdt::{Change, FileChange, FileKind, FileRecord, Inode, Location, Operation, Plan, Timestamp, Version};
 use pandofs_protocol::{ShardMap, Touch, TouchKind, TouchedVersion};
-use pandofs_runtime::codec::encode;
+use pandofs_runtime::codec::{Extensions, encode};
+use pandofs_runtime::{HashMap, HashSet};
 use pandofs_store::{JobStep, SiteSnapshot, SnapshotError, Store, Transaction, Write, WriteBatch};
 use pandofs_transport::{Layout, ShardId, SiteId};
 
+use crate::application::NodeState;
+use crate::rewrites::PathHash;
 use crate::rows::{RowKey, decode_displaced_row, decode_stored, ranges};
 
 const ROW_BYTES: usize = 32 << 10;
 /// An estimate for a touch without its name and manifest.
 const FIXED_BYTES: usize = 64;
+
+const PATH_HASHES_TAG: u8 = 0;
+const TRUNCATIONS_TAG: u8 = 1;
+
+/// What the origins have stated about the operations of some touches.
+#[derive(Default, PartialEq, Eq)]
+pub(crate) struct TouchAnnotations {
+    /// By directory.
+    pub path_hashes: HashMap<Inode, PathHash>,
+    /// The file and the time of each write that follows a truncation to zero.
+    pub truncations: HashSet<(Inode, u64)>,
+}
+
+impl TouchAnnotations {
+    pub fn add_operation(&mut self, operation: &Operation, parent_path_hash: Option<PathHash>, is_rewrite: bool) {
+        if let Change::File(FileChange::Unlink { tombstone, .. }) = &operation.change {
+            self.path_hashes.extend(parent_path_hash.map(|path_hash| (tombstone.link.location.parent, path_hash)));
+        }
+        self.truncations.extend(is_rewrite.then_some((operation.inode, operation.stamp.timestamp.time)));
+    }
+
+    /// The result is empty while a node of release 0.4.0 can run, because that cannot read a row with annotations.
+    pub fn combine(state: &NodeState, parts: impl Iterator<Item = Self>) -> Self {
+        let mut total = Self::default();
+        if state.store.upgrade().is_some_and(|store| store.router.network.get_protocol_gate().is_open()) {
+            for part in parts {
+                total.path_hashes.extend(part.path_hashes);
+                total.truncations.extend(part.truncations);
+            }
+        }
+        total
+    }
+}
+
+/// The value of a `Touched` row: its touches, and then extensions unless it has no annotations.
+#[derive(Default, PartialEq, Eq)]
+pub(crate) struct TouchRow {
+    pub touches: Vec<Touch>,
+    pub annotations: TouchAnnotations,
+}
+
+impl TouchRow {
+    /// Copies those of `path_hashes` and `truncations` that concern `touches`.
+    pub fn new(
+        touches: Vec<Touch>,
+        path_hashes: &HashMap<Inode, PathHash>,
+        truncations: &HashSet<(Inode, u64)>,
+    ) -> Self {
+        let parents = touches.iter().filter_map(|touch| Some(touch.location.as_ref()?.parent));
+        let operations = touches.iter().map(|touch| (touch.inode, touch.time));
+        let annotations = TouchAnnotations {
+            path_hashes: parents.filter_map(|parent| Some((parent, *path_hashes.get(&parent)?))).collect(),
+            truncations: operations.filter(|operation| truncations.contains(operation)).collect(),
+        };
+        Self { touches, annotations }
+    }
+
+    pub fn decode(value: &[u8]) -> Self {
+        let (touches, extensions): (_, Extensions) = decode_stored(value);
+        let annotations = TouchAnnotations {
+            path_hashes: extensions.get(PATH_HASHES_TAG).unwrap_or_default(),
+            truncations: extensions.get(TRUNCATIONS_TAG).unwrap_or_default(),
+        };
+        Self { touches, annotations }
+    }
+
+    pub fn encode(&self) -> Bytes {
+        if self.annotations == TouchAnnotations::default() {
+            return encode(&self.touches);
+        }
+        let mut extensions = Extensions::default();
+        extensions.set(PATH_HASHES_TAG, &self.annotations.path_hashes);
+        extensions.set(TRUNCATIONS_TAG, &self.annotations.truncations);
+        encode(&(&self.touches, extensions))
+    }
+
+    pub fn get_last_time(&self) -> u64 {
+        self.touches.iter().map(|touch| touch.time).max().unwrap_or(0)
+    }
+
+    fn create_insert(&self, origin: SiteId, serial: u64) -> Write {
+        Write::Insert {
+            key: RowKey::Touched { origin, time: self.get_last_time(), serial }.encode(),
+            value: self.encode(),
+        }
+    }
+}
 
 /// The touches of one merge on one shard, by the origin of their operations.
 #[derive(Default)]
@@ -28,16 +118,14 @@ impl TouchLog {
     /// Call before `operation` is applied to `record`.
     pub fn record_endings(&mut self, record: &FileRecord, operation: &Operation) {
         let Some(head) = record.get_head_version().filter(|_| record.kind == FileKind::Regular) else { return };
-        if let Change::File(FileChange::Write { observed, .. }) = &operation.change {
+        if let Change::File(FileChange::Write { observed, content, .. }) = &operation.change {
             let observed = observed.iter().filter(|&&timestamp| timestamp != head.timestamp);
             let versions = observed.filter_map(|&timestamp| record.get_version(timestamp)).chain([head]);
-            for version in versions.filter(|version| version.content.size > 0) {
+            // A job that empties an empty file can be a further attempt of a rewrite.
+            for version in versions.filter(|version| version.content.size > 0 || content.size == 0) {
                 self.add_touch(operation, create_touch(operation, TouchKind::Overwritten, None, record, version));
             }
-        } else if let Some((kind, location)) = find_removed_name(record, operation)
-            // An empty version matters only if it can be the result of a truncation, which the first one of a file is not.
-            && (head.content.size > 0 || head.copy_inode.is_some())
-        {
+        } else if let Some((kind, location)) = find_removed_name(record, operation) {
             self.add_touch(operation, create_touch(operation, kind, Some(location), record, head));
         }
     }
@@ -58,10 +146,11 @@ impl TouchLog {
         self.0.entry(operation.stamp.timestamp.origin).or_default().push(touch);
     }
 
-    pub fn write_rows(self, step: &mut JobStep) {
+    pub fn write_rows(self, step: &mut JobStep, TouchAnnotations { path_hashes, truncations }: &TouchAnnotations) {
         for (origin, touches) in self.0 {
             for row in split_into_rows(&touches) {
-                step.write(create_row(origin, step.generate_timestamp(), row));
+                let row = TouchRow::new(row.to_vec(), path_hashes, truncations);
+                step.write(row.create_insert(origin, step.generate_timestamp()));
             }
         }
     }
@@ -120,12 +209,12 @@ pub(crate) struct RetainedVersion {
     pub ended_at: Option<u64>,
 }
 
-pub(crate) async fn load_retained_versions(
+pub(crate) async fn load_touch_rows(
     layout: &Layout,
     snapshot: &SiteSnapshot,
     origin: SiteId,
-) -> Result<BTreeMap<Timestamp, RetainedVersion>, SnapshotError> {
-    let mut versions = BTreeMap::new();
+) -> Result<Vec<TouchRow>, SnapshotError> {
+    let mut touch_rows = Vec::new();
     for shard in layout.list_shards() {
         for get_range in [ranges::get_displaced_range, ranges::get_touched_range] {
             let mut range = get_range(Some((origin, u64::MAX)));
@@ -133,30 +222,38 @@ pub(crate) async fn load_retained_versions(
                 && let Some((last_key, _)) = rows.last()
             {
                 range = range.start_after(last_key);
-                for Touch { time, kind, version, .. } in
-                    rows.iter().filter_map(|(key, value)| Some(decode_touches(key, value)?.1)).flatten()
-                {
-                    let Some(manifest) = Manifest::decode(version.manifest).ok().filter(Manifest::has_chunks) else {
-                        continue;
-                    };
-                    let retained =
-                        versions.entry(version.timestamp).or_insert(RetainedVersion { manifest, ended_at: None });
-                    if !matches!(kind, TouchKind::Written | TouchKind::Renamed) {
-                        retained.ended_at = retained.ended_at.max(Some(time));
-                    }
-                }
+                touch_rows.extend(rows.iter().filter_map(|(key, value)| Some(decode_row(key, value)?.1)));
             }
         }
     }
-    Ok(versions)
+    Ok(touch_rows)
+}
+
+pub(crate) fn list_retained_versions(rows: &[TouchRow]) -> BTreeMap<Timestamp, RetainedVersion> {
+    let mut versions = BTreeMap::new();
+    for Touch { time, kind, version, .. } in rows.iter().flat_map(|row| &row.touches) {
+        let Some(manifest) = Manifest::decode(version.manifest.clone()).ok().filter(Manifest::has_chunks) else {
+            continue;
+        };
+        let retained = versions.entry(version.timestamp).or_insert(RetainedVersion { manifest, ended_at: None });
+        if !matches!(kind, TouchKind::Written | TouchKind::Renamed) {
+            retained.ended_at = retained.ended_at.max(Some(*time));
+        }
+    }
+    versions
 }
 
 /// The origin and the touches of a row, or `None` if it is of another kind.
 pub(crate) fn decode_touches(key: &[u8], value: &[u8]) -> Option<(SiteId, Vec<Touch>)> {
+    decode_row(key, value).map(|(origin, row)| (origin, row.touches))
+}
+
+fn decode_row(key: &[u8], value: &[u8]) -> Option<(SiteId, TouchRow)> {
     match RowKey::decode(key)? {
-        RowKey::Touched { origin, .. } => Some((origin, decode_stored(value))),
+        RowKey::Touched { origin, .. } => Some((origin, TouchRow::decode(value))),
         RowKey::Displaced { origin, .. } => {
-            Some((origin, decode_displaced_row(value).expect("a stored `Displaced` row is valid")))
+            let touches = decode_displaced_row(value).expect("a stored `Displaced` row is valid");
+            Some((origin, TouchRow { touches, ..TouchRow::default() }))
         }
         _ => None,
     }
@@ -221,8 +318,7 @@ fn split_into_rows(mut touches: &[Touch]) -> impl Iterator<Item = &[Touch]> {
 
 /// `serial` must be unique on the shard, among the rows of `origin` with the same time.
 pub(crate) fn create_row(origin: SiteId, serial: u64, touches: &[Touch]) -> Write {
-    let time = touches.iter().map(|touch| touch.time).max().unwrap_or(0);
-    Write::Insert { key: RowKey::Touched { origin, time, serial }.encode(), value: encode(touches) }
+    TouchRow { touches: touches.to_vec(), ..TouchRow::default() }.create_insert(origin, serial)
 }
 
 #[cfg(test)]

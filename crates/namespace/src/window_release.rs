@@ -9,7 +9,7 @@ use pandofs_store::{SiteSnapshot, SnapshotError};
 use pandofs_transport::{Service, ShardId, ShardRouter, SiteId};
 
 use crate::open_writers::release_rewrites;
-use crate::touches::load_retained_versions;
+use crate::touches::{list_retained_versions, load_touch_rows};
 
 const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(1);
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
@@ -34,7 +34,8 @@ pub async fn release_recovery_window(
 ) -> Result<u64, ReleaseError> {
     let snapshot = SiteSnapshot::create(router, site).await?;
     let points = snapshot.load_recovery_points(origin).await?;
-    let mut versions = Vec::from_iter(load_retained_versions(&router.layout, &snapshot, origin).await?.into_values());
+    let rows = load_touch_rows(&router.layout, &snapshot, origin).await?;
+    let mut versions = Vec::from_iter(list_retained_versions(&rows).into_values());
     snapshot.close().await;
 
     let (runtime, network) = (&router.runtime, router.network.clone());

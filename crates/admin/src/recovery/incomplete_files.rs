@@ -113,7 +113,9 @@ impl AdminClient {
             (Vec::new(), SubtreePaths::new(directory), self.list_site_names().await?.len());
         for shard in self.get_router().layout.list_shards() {
             let pending = self.list_pending_files(shard, (0..).map(SiteId).take(site_count)).await?;
-            files.extend(self.list_shard_files(pending, &mut paths, &[self.get_site()]).await?);
+            files.extend(
+                self.list_shard_files(pending, &mut paths, async |manifest| self.lacks_content(manifest).await).await?,
+            );
         }
         for file in &files {
             paths.load_path(self, file.parent).await?;
@@ -174,7 +176,7 @@ impl AdminClient {
     /// `None` if this site holds all data of the regular file `name` in `parent`.
     pub async fn get_incomplete_file(&self, parent: Inode, name: &[u8]) -> Result<Option<IncompleteFile>, Error> {
         let (inode, ancestors) = (self.lookup_entry(parent, name).await?.inode, self.get_path(parent).await?);
-        let file = self.check_file(inode, ancestors, &[self.get_site()]).await?;
+        let file = self.check_file(inode, ancestors, async |manifest| self.lacks_content(manifest).await).await?;
         // The file can have other names.
         Ok(file.map(|file| IncompleteFile { parent, name: Bytes::copy_from_slice(name), ..file }))
     }
@@ -201,12 +203,12 @@ impl AdminClient {
         Ok(self.get_chunk_client().read_range(&version.manifest, offset, length).await?)
     }
 
-    /// Those of `pending` with a link in the subtree of `paths`, and with data that none of `holders` has.
+    /// Those of `pending` with a link in the subtree of `paths`, whose content passes `is_missing`.
     pub(crate) async fn list_shard_files(
         &self,
         pending: BTreeSet<PendingFile>,
         paths: &mut SubtreePaths,
-        holders: &[SiteId],
+        is_missing: impl AsyncFn(&Manifest) -> Result<bool, Error>,
     ) -> Result<Vec<IncompleteFile>, Error> {
         let mut candidates = BTreeMap::new();
         for PendingFile { inode, source, parent, other_links } in pending {
@@ -223,7 +225,7 @@ impl AdminClient {
             }
         }
         let check_file = async |(inode, (ancestors, sources, other_links))| {
-            let file = ignore_inaccessible(self.check_file(inode, ancestors, holders).await)?.flatten();
+            let file = ignore_inaccessible(self.check_file(inode, ancestors, &is_missing).await)?.flatten();
             Ok(file.map(|file| IncompleteFile { sources, other_links, ..file }))
         };
         let files = stream::iter(candidates).map(check_file).buffered(FILE_CONCURRENCY);
@@ -249,18 +251,22 @@ impl AdminClient {
         Ok(files)
     }
 
+    async fn lacks_content(&self, manifest: &Manifest) -> Result<bool, Error> {
+        Ok(self.get_chunk_client().is_content_lost(manifest, &[self.get_site()]).await?)
+    }
+
     async fn check_file(
         &self,
         inode: Inode,
         ancestors: Vec<PathComponent>,
-        holders: &[SiteId],
+        is_missing: impl AsyncFn(&Manifest) -> Result<bool, Error>,
     ) -> Result<Option<IncompleteFile>, Error> {
         let file = self.fetch_file(inode).await?;
         if file.attributes.kind != FileKind::Regular {
             return Ok(None);
         }
         let manifest = Manifest::decode(file.content.manifest)?;
-        if !self.get_chunk_client().is_content_lost(&manifest, holders).await? {
+        if !is_missing(&manifest).await? {
             return Ok(None);
         }
         let (version, size, location) = (file.content.version, file.attributes.size, self.locate_file(inode).await?);

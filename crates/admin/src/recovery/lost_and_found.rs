@@ -68,12 +68,12 @@ impl AdminClient {
         Ok(unsaved.into_iter().map(describe_leftover).collect())
     }
 
-    /// Takes from `leftovers` those whose data this site lacks, as far as they exceed half of its free space.
+    /// Takes from `leftovers` those whose data this site does not hold durably, as far as they exceed half of its free space.
     async fn remove_excess_leftovers(&self, leftovers: &mut Vec<Leftover>) -> Result<Vec<Leftover>, Error> {
-        let (chunks, holders) = (self.get_chunk_client(), [self.get_site()]);
-        let probes =
-            stream::iter(&*leftovers).map(|leftover| chunks.is_content_lost(&leftover.content.manifest, &holders));
-        let are_missing: Vec<bool> = probes.buffered(FILE_CONCURRENCY).try_collect().await?;
+        let chunks = self.get_chunk_client();
+        let probes = stream::iter(&*leftovers)
+            .map(async |leftover| !chunks.is_content_durable(&leftover.content.manifest).await);
+        let are_missing: Vec<bool> = probes.buffered(FILE_CONCURRENCY).collect().await;
         if !are_missing.contains(&true) {
             return Ok(Vec::new());
         }

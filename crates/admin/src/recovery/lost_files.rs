@@ -6,10 +6,12 @@
 use std::cell::RefCell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
+use std::slice;
 use std::time::Duration;
 
 use bytes::Bytes;
 use futures_util::{StreamExt, stream};
+use pandofs_chunks::{ChunkError, Manifest};
 use pandofs_client::{Error, FileTime, Inode, NamespaceError, TimeUpdate, expect_reply};
 use pandofs_progress::{
     Retirement, SITE_QUERY_TIMEOUT, SitePosition, SyncError, confirm_recovery, get_site_position, list_active_sites,
@@ -175,9 +177,28 @@ impl Recovery<'_> {
             for other in &self.site_clients[1..] {
                 pending.extend(other.list_pending_files(shard, self.retirements.iter().map(|each| each.site)).await?);
             }
-            files.extend(client.list_shard_files(pending, &mut paths, &self.survivors).await?);
+            let is_lost = async |manifest: &Manifest| self.is_content_lost(manifest).await;
+            files.extend(client.list_shard_files(pending, &mut paths, is_lost).await?);
         }
         Ok(files)
+    }
+
+    /// A transfer to full disks leaves chunks on single replicas. They are readable, but count as lost if no survivor can store them.
+    async fn is_content_lost(&self, manifest: &Manifest) -> Result<bool, Error> {
+        if self.site_clients[0].get_chunk_client().is_content_lost(manifest, &self.survivors).await? {
+            return Ok(true);
+        }
+        for chunks in self.site_clients.iter().map(|client| client.get_chunk_client()) {
+            if chunks.is_content_durable(manifest).await {
+                return Ok(false);
+            }
+        }
+        for chunks in self.site_clients.iter().map(|client| client.get_chunk_client()) {
+            if chunks.retain_contents(slice::from_ref(manifest)).await != Err(ChunkError::NoSpace) {
+                return Ok(false);
+            }
+        }
+        Ok(true)
     }
 
     async fn restore_files(&self, merge_timeout: Duration) -> Result<(), RecoveryError> {

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use futures_util::future::{Either, join, join_all, select};
 use pandofs_admin::recover_lost_files;
-use pandofs_client::{Client, Credentials, Inode, LockOwner, OpenOptions};
+use pandofs_client::{AttributeChanges, Client, Credentials, Inode, LockOwner, OpenOptions};
 use pandofs_namespace::release_recovery_window;
 use pandofs_progress::{get_site_position, get_site_progress, retire_sites, wait_for_merges, wait_for_replication};
 use pandofs_protocol::is_directory_inode;
@@ -632,7 +632,6 @@ fn a_full_site_keeps_a_fallback_whose_backup_is_replaced() {
 }
 
 #[test]
-#[ignore = "known issue: the retirement does not finish while a full survivor has no room for a quorum of replicas of the new version"]
 fn a_full_site_keeps_a_fallback_whose_backup_is_replaced_below_a_renamed_ancestor() {
     check_fallback_with_replaced_backup("a", "b", "b/d/f", false);
 }
@@ -1215,6 +1214,174 @@ fn a_discarded_version_stays_while_its_rewrite_is_aborted_and_restarted() {
             }
         });
     }
+}
+
+/// One run of a job that writes `byte_count` bytes to `out/f`, after `step` has made room for them.
+async fn run_attempt(fixture: &Fixture, austin: &Client, step: &str, byte_count: usize) {
+    let directory = austin.create_directories(b"out", 0o755).await.unwrap();
+    match step {
+        "truncate" => {}
+        "back up" => rename_path(austin, "out/f", "out/f~").await,
+        _ => austin.remove_file(directory, b"f").await.unwrap(),
+    }
+    if step == "recreate directory" {
+        austin.remove_directory(Inode::ROOT, b"out").await.unwrap();
+        austin.create_directories(b"out", 0o755).await.unwrap();
+    }
+    if step == "truncate" {
+        let file = open_path(austin, "out/f", OpenOptions::WRITE).await;
+        file.set_size(0).await.unwrap();
+        file.write_at(0, &fixture.generate_bytes(byte_count)).await.unwrap();
+        file.close().await.unwrap();
+    } else {
+        austin.write_file(b"out/f", &fixture.generate_bytes(byte_count)).await.unwrap();
+    }
+    fixture.cluster.simulation.sleep(Duration::from_secs(20)).await;
+}
+
+#[test]
+fn a_discarded_version_stays_whatever_the_size_and_the_method_of_the_aborted_attempts() {
+    for step in ["truncate", "unlink", "recreate directory", "back up"] {
+        for byte_count in [0, 100, 100_000, 2 * MIB] {
+            println!("step={step}, byte_count={byte_count}");
+            check_old_version_survives(async |fixture, austin, _| {
+                for index in 0..10 {
+                    run_attempt(fixture, austin, step, byte_count + index * byte_count / 100).await;
+                }
+            });
+        }
+    }
+}
+
+#[test]
+fn a_discarded_version_stays_while_a_later_attempt_is_open() {
+    for step in ["truncate", "unlink", "recreate directory"] {
+        check_old_version_survives(async |fixture, austin, _| {
+            for _ in 0..4 {
+                run_attempt(fixture, austin, step, 100_000).await;
+            }
+            let file = open_path(austin, "out/f", OpenOptions::WRITE).await;
+            fixture.cluster.simulation.sleep(2 * TIMEOUT).await;
+            file
+        });
+    }
+}
+
+#[test]
+fn a_discarded_version_stays_while_a_successor_on_another_shard_is_aborted_and_restarted() {
+    for name in ["a", "b", "c"] {
+        check_old_version_survives(async |fixture, austin, directory| {
+            austin.remove_file(directory, b"f").await.unwrap();
+            austin.create_directories(name.as_bytes(), 0o755).await.unwrap();
+            for _ in 0..10 {
+                fixture.cluster.simulation.sleep(Duration::from_secs(20)).await;
+                austin.write_file(format!("{name}/f").as_bytes(), &fixture.generate_bytes(100_000)).await.unwrap();
+            }
+        });
+    }
+}
+
+#[test]
+fn a_discarded_version_stays_while_a_successor_of_another_owner_is_open() {
+    check_old_version_survives(async |fixture, austin, directory| {
+        let inode = austin.lookup(directory, b"f").await.unwrap().inode;
+        austin.set_attributes(inode, AttributeChanges { uid: Some(1001), ..Default::default() }).await.unwrap();
+        austin.remove_file(directory, b"f").await.unwrap();
+        let file = austin.create_and_open(directory, b"f", 0o644, OpenOptions::WRITE).await.unwrap();
+        fixture.cluster.simulation.sleep(2 * TIMEOUT).await;
+        file
+    });
+}
+
+#[test]
+fn a_version_without_chunks_stays_while_its_rewrite_is_open() {
+    run_test(46, async |fixture| {
+        let (austin, content) = (fixture.create_client(AUSTIN), fixture.generate_bytes(1000));
+        austin.write_file(b"f", &content).await.unwrap();
+        fixture.sync_austin().await;
+        let file = open_path(&austin, "f", OpenOptions::WRITE).await;
+        file.set_size(0).await.unwrap();
+        file.sync().await.unwrap();
+        fixture.cluster.simulation.sleep(2 * TIMEOUT).await;
+        fixture.destroy_austin().await;
+        assert!(fixture.has_any_content(&[&content]).await);
+    });
+}
+
+#[test]
+fn a_version_stays_while_the_file_that_was_renamed_over_it_is_open() {
+    for delay in [Duration::ZERO, TIMEOUT] {
+        check_old_version_survives(async |fixture, austin, directory| {
+            let file = austin.create_and_open(directory, b"output", 0o644, OpenOptions::WRITE).await.unwrap();
+            fixture.cluster.simulation.sleep(delay).await;
+            rename_path(austin, "out/output", "out/f").await;
+            fixture.cluster.simulation.sleep(2 * TIMEOUT).await;
+            file
+        });
+    }
+}
+
+#[test]
+fn a_full_site_keeps_the_version_of_an_open_rewrite() {
+    run_test(45, async |fixture| {
+        let (simulation, austin) = (&fixture.cluster.simulation, fixture.create_client(AUSTIN));
+        let content = fixture.generate_bytes(3 * MIB);
+        fixture.set_capacity(MUNICH, 16 << 20);
+        austin.write_file(b"f", &content).await.unwrap();
+        austin.write_file(b"scratch", &fixture.generate_bytes(7 * MIB)).await.unwrap();
+        fixture.sync_austin().await;
+        let file = open_path(&austin, "f", OpenOptions::WRITE).await;
+        file.set_size(0).await.unwrap();
+        file.sync().await.unwrap();
+        austin.remove_file(Inode::ROOT, b"scratch").await.unwrap();
+        for _ in 0..7 {
+            file.append(&fixture.generate_bytes(MIB)).await.unwrap();
+            file.sync().await.unwrap();
+            simulation.sleep(Duration::from_secs(1)).await;
+        }
+        simulation.sleep(TIMEOUT).await;
+        fixture.destroy_austin().await;
+        assert!(fixture.has_any_content(&[&content]).await);
+    });
+}
+
+#[test]
+fn a_restarted_job_keeps_few_versions_and_none_after_its_end() {
+    for step in ["truncate", "unlink", "recreate directory"] {
+        run_test(43, async |fixture| {
+            let austin = fixture.create_client(AUSTIN);
+            austin.create_directories(b"out", 0o755).await.unwrap();
+            austin.write_file(b"out/f", &fixture.generate_bytes(MIB)).await.unwrap();
+            let run_job = Box::pin(async {
+                loop {
+                    run_attempt(&fixture, &austin, step, MIB).await;
+                }
+            });
+            let measure_usage = pin!(async {
+                fixture.cluster.simulation.sleep(5 * TIMEOUT).await;
+                let used_mib = fixture.measure_collected_mib(MUNICH).await;
+                assert!(used_mib[0] <= 12, "step={step}, used_mib={used_mib:?}");
+            });
+            select(measure_usage, run_job).await;
+            fixture.cluster.simulation.sleep(TIMEOUT).await;
+            assert_eq!(fixture.measure_collected_mib(MUNICH).await, [1; 3], "step={step}");
+        });
+    }
+}
+
+#[test]
+fn a_site_behind_two_relays_frees_a_deleted_file() {
+    run_test_with_sites(44, &["austin", "munich", "sydney", "tokyo"], Default::default(), async |fixture| {
+        let (cluster, austin, tokyo) = (&fixture.cluster, fixture.create_client(AUSTIN), SiteId(3));
+        austin.write_file(b"f", &fixture.generate_bytes(2 * MIB)).await.unwrap();
+        cluster.wait_for_replication().await;
+        for (from, to) in [(AUSTIN, MUNICH), (AUSTIN, tokyo), (SYDNEY, MUNICH)] {
+            cluster.simulation.cut_link(from, to);
+        }
+        austin.remove_file(Inode::ROOT, b"f").await.unwrap();
+        cluster.simulation.sleep(TIMEOUT).await;
+        assert_eq!(fixture.measure_collected_mib(MUNICH).await, [0; 3]);
+    });
 }
 
 #[test]

@@ -4,12 +4,15 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use pandofs_chunks::{ChunkClient, Manifest};
 use pandofs_crdt::Timestamp;
-use pandofs_data_sync::{RecoveryPoints, select_evictions};
+use pandofs_data_sync::{EvictionCandidate, RecoveryPoints, select_evictions};
 use pandofs_runtime::probe;
 use pandofs_store::{Row, SiteSnapshot, SnapshotError, Store};
+use pandofs_transport::{ShardId, SiteId};
 use serde::{Deserialize, Serialize};
 
-use crate::touches::{RetainedVersion, decode_touches, load_retained_versions};
+use crate::open_writers::list_open_writers;
+use crate::touches::{RetainedVersion, TouchRow, decode_touches, list_retained_versions, load_touch_rows};
+use crate::unfinished_rewrites::{RewriteChains, WriteActivities};
 
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub(super) struct EvictedVersions {
@@ -22,18 +25,21 @@ impl EvictedVersions {
         // The window of a retired site can have the only copy of anything, so only an administrator gives it up.
         for origin in store.attachments.list_active_peers() {
             if let Some(points) = snapshot.load_recovery_points(origin).await? {
-                let versions = load_retained_versions(&store.router.layout, snapshot, origin).await?;
-                evicted.select_versions(chunks, &points, &versions).await;
+                let rows = load_touch_rows(&store.router.layout, snapshot, origin).await?;
+                let kept = list_kept_versions(store, origin, &rows, points.get_window().complete.position).await;
+                evicted.select_versions(chunks, &points, &list_retained_versions(&rows), kept.as_ref()).await;
             }
         }
         Ok(evicted)
     }
 
+    /// `kept` is the result of [`list_kept_versions`].
     async fn select_versions(
         &mut self,
         chunks: &ChunkClient,
         points: &RecoveryPoints,
         versions: &BTreeMap<Timestamp, RetainedVersion>,
+        kept: Option<&BTreeSet<Timestamp>>,
     ) {
         let (complete, next) = (points.get_window().complete.position, points.find_next_position());
         // A chunk counts for the newest version that has it, because evicting an older one does not free it.
@@ -49,7 +55,7 @@ impl EvictedVersions {
         }
         let mut ended = Vec::from_iter(versions.iter().filter_map(|(id, each)| Some((each.ended_at?, *id, each))));
         ended.sort_unstable_by_key(|&(end, timestamp, _)| (end, timestamp));
-        let (mut candidates, mut candidate_bytes) = (Vec::new(), Vec::new());
+        let (mut timestamps, mut candidates) = (Vec::new(), Vec::new());
         for (end, timestamp, version) in ended.into_iter().rev() {
             let usage = chunks.measure_content(&version.manifest, &mut counted_chunks).await;
             let is_pending = points.list_pending_positions().any(|position| (timestamp.time..end).contains(&position));
@@ -57,14 +63,16 @@ impl EvictedVersions {
                 // The rest of a skipped version will not arrive.
                 self.timestamps.insert(timestamp);
             } else if end <= complete {
-                candidates.push(timestamp);
-                candidate_bytes.push(usage.held_bytes);
+                let is_kept = kept.is_none_or(|kept| kept.contains(&timestamp));
+                timestamps.push(timestamp);
+                candidates.push(EvictionCandidate { byte_count: usage.held_bytes, is_kept });
             }
         }
-        candidate_bytes.reverse();
-        let evicted_count = select_evictions(&candidate_bytes, next_bytes, stored_bytes);
-        probe!("namespace.retained_version_evicted" if evicted_count > 0);
-        self.timestamps.extend(candidates.into_iter().rev().take(evicted_count));
+        timestamps.reverse();
+        candidates.reverse();
+        let evicted = select_evictions(&candidates, next_bytes, stored_bytes);
+        probe!("namespace.retained_version_evicted" if !evicted.is_empty());
+        self.timestamps.extend(evicted.into_iter().map(|index| timestamps[index]));
     }
 
     /// `None` unless `row` holds touches.
@@ -73,4 +81,25 @@ impl EvictedVersions {
         let kept = versions.filter(|version| !self.timestamps.contains(&version.timestamp));
         Some(kept.filter_map(|version| Manifest::decode(version.manifest).ok()).collect())
     }
+}
+
+/// The versions that would stay for unfinished rewrites if the window started at the position `complete`. `None` if `origin` does
+/// not name its open files. An activity that has only later touches and no open file keeps nothing here, or a site could never evict.
+async fn list_kept_versions(
+    store: &Store,
+    origin: SiteId,
+    rows: &[TouchRow],
+    complete: u64,
+) -> Option<BTreeSet<Timestamp>> {
+    let rewrite_window = store.attachments.get_rewrite_window();
+    let opened = list_open_writers(store, ShardId::TOPOLOGY, origin, 0).await.ok()?.openings.into_iter();
+    let openings = opened.map(|time| (time, time.saturating_sub(rewrite_window.as_nanos() as u64))).collect();
+    let (expired, recent) = rows.iter().partition::<Vec<_>, _>(|row| row.get_last_time() <= complete);
+    let mut chains = RewriteChains::default();
+    expired.iter().for_each(|row| chains.add_path_hashes(row));
+    expired.iter().for_each(|row| chains.add_expired_row(row));
+    recent.iter().for_each(|row| chains.add_recent_row(row, |_, _| {}));
+    let kept =
+        chains.select_versions(WriteActivities { rewrite_window, openings, chain_starts: Default::default() }, true);
+    Some(rows.iter().flat_map(|row| kept.list_versions(row)).collect())
 }

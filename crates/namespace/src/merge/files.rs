@@ -31,7 +31,7 @@ use crate::locks::get_file_lock;
 use crate::overflow::Selection;
 use crate::rows::RowKey;
 use crate::stream::peek_inode;
-use crate::touches::TouchLog;
+use crate::touches::{TouchAnnotations, TouchLog};
 use crate::writes::{FileSummary, FileTotals, write_file};
 
 pub(super) async fn plan_operations(items: Vec<RemoteOperations>, pool: &ComputePool) -> Result<Vec<Plan>, JobAborted> {
@@ -90,6 +90,8 @@ pub(super) async fn apply_plans(
 ) -> Result<WriteBatch, JobAborted> {
     step.lock_sets(plans.iter_mut().map(|plan| mem::take(&mut plan.locks))).await?;
     let narrowings = Vec::from_iter(plans.iter_mut().flat_map(|plan| mem::take(&mut plan.narrowings)));
+    let touch_annotations =
+        TouchAnnotations::combine(state, plans.iter_mut().map(|plan| mem::take(&mut plan.touch_annotations)));
     let (timestamp, horizon) = (step.generate_timestamp(), state.get_stable_timestamps(shard).horizon);
     let relocations = Vec::from_iter(plans.iter().map(|plan| plan.create_relocations(state, shard)));
     let parts = validate_drafts(step, plans.into_iter().zip(relocations).collect()).await?;
@@ -127,7 +129,7 @@ pub(super) async fn apply_plans(
             Lineage::inherit_row(owner, copy, step.get_table()).into_iter().for_each(|write| writes.push(write));
         }
         inherited_access.extend(output.inherited_access);
-        output.touches.write_rows(step);
+        output.touches.write_rows(step, &touch_annotations);
         output.relocations.send_relocations(state, step, &mut outbox).await?;
         discarded_moves.extend(output.discarded_moves);
     }
@@ -159,6 +161,7 @@ pub(super) struct Plan {
     headers: HeaderDeltas,
     contexts: Arc<OperationContexts>,
     narrowings: Vec<PathChange>,
+    touch_annotations: TouchAnnotations,
     drafts: Drafts,
     /// What the outputs of `drafts` have started with.
     draft_relocations: Option<FileRelocations>,
@@ -169,12 +172,23 @@ impl Plan {
         // Items are smaller than operations, and the allocations of the operations then have the order in which they are read.
         items.sort_by_cached_key(peek_inode);
         let cut = DecodedCut::new(&items)?;
-        let (narrowings, DecodedCut { mut operations, headers, contexts, .. }) = (cut.list_narrowings(), cut);
+        let (narrowings, DecodedCut { mut operations, headers, contexts, touch_annotations, .. }) =
+            (cut.list_narrowings(), cut);
         operations.retain(|operation| matches!(operation.change, Change::File(_)));
         let locks = Vec::from_iter(group_by_record(&operations).map(|operations| get_file_lock(operations[0].inode)));
         let locks = locks.into_iter().map(|lock| (lock, LockMode::Exclusive)).collect();
         let (keys, contexts, drafts) = (list_keys(&operations), Arc::new(contexts), Drafts::default());
-        Ok(Self { operations, locks, keys, headers, contexts, narrowings, drafts, draft_relocations: None })
+        Ok(Self {
+            operations,
+            locks,
+            keys,
+            headers,
+            contexts,
+            narrowings,
+            touch_annotations,
+            drafts,
+            draft_relocations: None,
+        })
     }
 
     fn create_relocations(&self, state: &NodeState, shard: ShardId) -> FileRelocations {

@@ -22,7 +22,8 @@ use super::openings::StreamRange;
 use crate::application::NodeState;
 use crate::rows::{HeaderDelta, decode_stored};
 use crate::split::SplitMessage;
-use crate::stream::{Annotations, decode_operation, find_contextless_change};
+use crate::stream::{Annotations, decode_operation, find_contextless_change, is_rewrite};
+use crate::touches::TouchAnnotations;
 
 /// Enough for what most messages have beside the elements of their two lists.
 const RESERVED_BYTES: usize = 1 << 10;
@@ -149,6 +150,7 @@ pub(super) struct DecodedCut {
     pub contexts: OperationContexts,
     /// Those of the operations of formats 1 to 3.
     pub contextless_changes: Vec<PathChange>,
+    pub touch_annotations: TouchAnnotations,
 }
 
 impl DecodedCut {
@@ -156,8 +158,11 @@ impl DecodedCut {
         let items = Vec::from_iter(items);
         let (mut operations, mut headers) = (Vec::with_capacity(items.len()), HeaderDeltas::default());
         let (mut contexts, mut contextless_changes) = (OperationContexts::default(), Vec::new());
+        let mut touch_annotations = TouchAnnotations::default();
         for item in items {
-            let (operation, Annotations { listing_changes, context, path_hash, .. }) = decode_operation(item)?;
+            let (operation, Annotations { listing_changes, context, path_hash, parent_path_hash, .. }) =
+                decode_operation(item)?;
+            touch_annotations.add_operation(&operation, parent_path_hash, is_rewrite(&item.payload));
             contexts.extend(context.map(|context| ((operation.inode, operation.stamp.timestamp), context)));
             contextless_changes.extend(find_contextless_change(item, &operation));
             for (index, parent) in operation.list_touched_parents().enumerate() {
@@ -170,7 +175,7 @@ impl DecodedCut {
             }
             operations.push(operation);
         }
-        Ok(Self { operations, headers, contexts, contextless_changes })
+        Ok(Self { operations, headers, contexts, contextless_changes, touch_annotations })
     }
 
     /// For a data shard.

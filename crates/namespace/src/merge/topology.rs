@@ -285,7 +285,7 @@ pub(super) async fn apply_operations(state: &NodeState, step: &mut JobStep, plan
     let mut take_time = state.topology_worker.start_timer();
     let changed_at = step.generate_timestamp();
     let readers =
-        plan.parts.into_iter().map(|(range, DecodedCut { operations, headers, contexts, contextless_changes })| {
+        plan.parts.into_iter().map(|(range, DecodedCut { operations, headers, contexts, contextless_changes, .. })| {
             let mut outbox = Outbox::with_headers(state, ShardId::TOPOLOGY, headers);
             move |topology: &Topology| {
                 let mut races = Races {

@@ -3,7 +3,8 @@
 use bytes::Bytes;
 use pandofs_chunks::Manifest;
 use pandofs_crdt::{
-    Change, EntryChange, FileChange, FileUpdate, Inode, Location, Operation, PinTarget, Plan, Release, Timestamp,
+    Change, EntryChange, FileChange, FileKind, FileUpdate, Inode, Location, Operation, PinTarget, Plan, Release,
+    Timestamp,
 };
 use pandofs_data_sync::DiscardContext;
 use pandofs_protocol::NameHash;
@@ -38,9 +39,12 @@ impl Mutation<'_, '_> {
             }
             (Change::File(FileChange::Unlink { release, .. }), Some(update)) => {
                 if let Some(location) = find_location(plan, Some(inode), None) {
+                    let record = update.before.as_ref().unwrap_or(&update.after);
+                    if record.kind == FileKind::Regular {
+                        annotations.parent_path_hash = Some(self.lock_path_hash(location, deltas)?.1);
+                    }
                     annotations.discard = self.record_unlink(location, update, deltas)?;
                     if annotations.discard.is_some() && *release != Release::None {
-                        let record = update.before.as_ref().unwrap_or(&update.after);
                         annotations.discarded_version = Predecessor::from_head(inode, record, self.service.store.site);
                     }
                 }

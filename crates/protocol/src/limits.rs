@@ -26,6 +26,9 @@ pub const MAX_PAGE_ENTRIES: u32 = 4096;
 /// The names of a [`crate::Call::LeaseNames`] that asks for their content.
 pub const MAX_LEASED_CONTENT_COUNT: usize = 128;
 
+/// The watches of one [`crate::FilePoll`], and its other reports. After a poll with so many, the next follows at once.
+pub const MAX_REPORT_COUNT: usize = 1024;
+
 /// The files of one [`crate::Call::CommitFiles`].
 pub const MAX_GROUP_COMMIT_COUNT: usize = 256;
 

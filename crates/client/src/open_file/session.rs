@@ -6,6 +6,7 @@ use std::rc::Rc;
 use std::sync::Arc;
 
 use futures_util::future::{join, join_all};
+use pandofs_protocol::limits::MAX_REPORT_COUNT;
 use pandofs_protocol::timing::{FILE_POLL_TIME, POLL_TIME, WRITE_LEASE};
 use pandofs_protocol::{BufferId, Call, FilePoll, FileRecalls, FileReport, Reply, Request, Response, Sequence};
 use pandofs_transport::{Service, ShardId};
@@ -15,9 +16,6 @@ use super::buffer::Buffer;
 use super::state::Contact;
 use crate::rpc::connection::{ATTEMPT_TIMEOUT, MAX_RETRY_DELAY};
 use crate::{Client, Credentials, Inode};
-
-/// Bounds the size of a poll.
-const MAX_REPORT_COUNT: usize = 1024;
 
 pub(super) struct Session {
     shard: ShardId,

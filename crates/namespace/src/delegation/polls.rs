@@ -2,6 +2,7 @@
 
 use std::rc::Rc;
 
+use pandofs_protocol::limits::MAX_REPORT_COUNT;
 use pandofs_protocol::timing::FILE_POLL_TIME;
 use pandofs_protocol::{BlockingHolder, ChangeToken, FilePoll, FileRecalls, FileReport, HolderId};
 use pandofs_store::{Interrupt, ReadView, StoreError};
@@ -24,6 +25,9 @@ impl NamespaceService {
         let watches = Vec::from_iter(
             poll.reports.iter().filter_map(|&report| apply_report(&leader, holder, poll.ticket, report)),
         );
+        if watches.len() >= MAX_REPORT_COUNT {
+            leader.handle_event(Event::WatchesPending);
+        }
         // A deposed leader must not keep a holder from the next one, which would count that time as silence.
         if !watches.is_empty() || poll.received.is_some() {
             let read_tokens =

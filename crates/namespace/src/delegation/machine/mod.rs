@@ -12,7 +12,7 @@ mod watches;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use pandofs_protocol::timing::LeaderTimeouts;
+use pandofs_protocol::timing::{LeaderTimeouts, WRITE_LEASE};
 use pandofs_protocol::{BlockingHolder, BufferId, Epoch, HolderId, Inode, Recall, Sequence};
 use pandofs_store::LockId;
 
@@ -85,6 +85,8 @@ pub(super) enum Event {
         request: WatchRequest,
         is_outdated: bool,
     },
+    /// A holder has more watches to report than its poll could carry.
+    WatchesPending,
     Unwatch {
         holder: HolderId,
         buffer: BufferId,
@@ -155,7 +157,8 @@ struct Context<'a> {
 
 pub(super) struct Machine {
     timeouts: LeaderTimeouts,
-    has_predecessor: bool,
+    /// Until when the watchers of the previous leader can still report.
+    report_deadline: Duration,
     sessions: Sessions,
     watches: Watches,
     files: BTreeMap<Inode, FileState>,
@@ -169,7 +172,8 @@ impl Machine {
             sessions.open_session(row.holder, Duration::ZERO);
             files.insert(inode, FileState::inherit_row(inode, row));
         }
-        Self { timeouts, has_predecessor: term > 1, sessions, watches: Watches::default(), files }
+        let report_deadline = if term > 1 { timeouts.watcher } else { Duration::ZERO };
+        Self { timeouts, report_deadline, sessions, watches: Watches::default(), files }
     }
 
     pub fn handle_event(&mut self, event: Event, now: Duration) -> Actions {
@@ -206,6 +210,10 @@ impl Machine {
                     self.watches.recall_late_watch(request, is_outdated, &mut self.sessions, context);
                 }
             }
+            Event::WatchesPending if context.now < self.report_deadline => {
+                self.report_deadline = self.report_deadline.max(WRITE_LEASE.min(context.now + self.timeouts.watcher));
+            }
+            Event::WatchesPending => {}
             Event::Unwatch { holder, buffer, ticket } => self.watches.remove_watch(holder, buffer, ticket),
             Event::Cancel { inode, holder, ticket } => {
                 self.sessions.cancel_ticket(holder, ticket, context.now);
@@ -379,8 +387,7 @@ impl Machine {
     /// The watchers of the previous leader have been silent since the start of the term. Until they count as stopped, they can
     /// still report a watch of `inode`.
     pub fn find_term_start_wait(&self, inode: Inode, now: Duration) -> Option<Wait> {
-        (self.has_predecessor && now < self.timeouts.watcher)
-            .then_some(Wait { signal: Signal::File(inode), deadline: self.timeouts.watcher })
+        (now < self.report_deadline).then_some(Wait { signal: Signal::File(inode), deadline: self.report_deadline })
     }
 
     /// The recalls for which a reply waits that shows `inode` to `reader`. A merge has no reply that could wait instead.

@@ -274,3 +274,15 @@ fn a_watcher_is_refreshing_until_it_has_served_its_earlier_refreshes_too() {
     }
     assert!(!fixture.machine.is_refreshing(FILE, watcher));
 }
+
+#[test]
+fn a_new_leader_waits_while_a_holder_keeps_reporting_watches() {
+    let mut fixture =
+        Fixture { machine: Machine::new(2, LeaderTimeouts::default(), [].into_iter()), now: Duration::ZERO };
+    for (milliseconds, expected) in [(200, Some(450)), (400, Some(650)), (650, None)] {
+        fixture.now = Duration::from_millis(milliseconds);
+        fixture.send_event(Event::WatchesPending);
+        let wait = fixture.machine.find_term_start_wait(FILE, fixture.now);
+        assert_eq!(wait.map(|wait| wait.deadline.as_millis()), expected);
+    }
+}

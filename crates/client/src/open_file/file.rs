@@ -23,6 +23,7 @@ pub struct File {
     /// Set if a call that [may precede a read](Self::prepare_cached_read) has held the inode lock.
     pub(super) has_blocked_page_drop: Cell<bool>,
     pub(super) keeps_version: Cell<bool>,
+    pub(super) has_overtaken_open: Cell<bool>,
     pub(super) cache: RefCell<Option<Rc<CacheAttachment>>>,
     thread: Cell<ThreadId>,
 }
@@ -44,6 +45,7 @@ impl File {
             is_released: Cell::new(false),
             has_blocked_page_drop: Cell::new(false),
             keeps_version: Cell::new(false),
+            has_overtaken_open: Cell::new(false),
             cache: RefCell::default(),
             thread: Cell::new(client.thread),
         }
@@ -99,6 +101,11 @@ impl File {
     /// this client from a version with which another site has replaced them.
     pub fn set_append_only(&self) {
         self.record_event(HandleEvent::DeclaredAppendOnly);
+    }
+
+    /// Whether another client's change can have ended during the open of this handle, without being in its attributes.
+    pub fn has_overtaken_open(&self) -> bool {
+        self.has_overtaken_open.get()
     }
 
     pub fn share_handle(&self) -> SharedFile {

@@ -148,6 +148,7 @@ impl Opening {
         let handle = File::new(client, Buffer::register(client, self.id, file)?, access);
         let recalled_at = client.shared.open_files.opening_ids.borrow()[&self.id];
         handle.buffer.handle_access_event(AccessEvent::PagesRecalled(recalled_at));
+        handle.has_overtaken_open.set(recalled_at != Sequence::default());
         self.inode = None;
         match self.grant.take() {
             Some((grant, sent_at)) => {

@@ -50,7 +50,7 @@ impl Context {
         };
         match activity {
             Activity::Opening => self.mount.kernel_cache.expire_attributes(node.0),
-            Activity::Other => self.mount.vfs.record_sent_size(node.0, attributes.size),
+            Activity::Other => self.mount.vfs.record_sent_attributes(node.0, &attributes),
         }
         Some(Ok(self.create_uncached_reply(attributes)))
     }

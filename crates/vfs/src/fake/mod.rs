@@ -154,7 +154,7 @@ impl FakeMount {
 
     /// Sends the reply to a request that the kernel has made at `version` of the attributes.
     async fn deliver_attributes(self: &Rc<Self>, inode: &Rc<KernelInode>, version: u64, attributes: Attributes) {
-        self.vfs.record_sent_size(inode.id, attributes.size);
+        self.vfs.record_sent_attributes(inode.id, &attributes);
         let lease = self.vfs.get_attribute_lease(inode.id).unwrap_or_default();
         let deadline = self.client.get_runtime().get_monotonic_time() + lease;
         self.wait_for_scheduler().await;

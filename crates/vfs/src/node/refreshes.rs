@@ -90,6 +90,7 @@ impl Node {
                 && is_same_id(cached.gid, expected.gid)
                 && cached.mode == expected.mode
             {
+                self.mount.table.borrow_mut().confirm_ownership(self.id, expected);
                 break;
             }
             let update = match self.get_state().size.has_running_update() {

@@ -24,6 +24,13 @@ impl Vfs {
         let handle = self.attach_file(thread, node, self.match_node_version(thread, node, file)?, flags).await;
         handle.opener.set(Some(thread));
         handle.owner.set(Some(thread));
+        // A change between the kernel's lookup and this handle has awaited no refresh of the node.
+        if handle.file.has_overtaken_open() {
+            handle.file.get_committed_attributes().await?;
+        }
+        if !self.mount.table.borrow().has_ownership(node, handle.file.get_known_attributes().get_ownership()) {
+            handle.node.update_size().await;
+        }
         if handle.id.is_readable() || flags.is_append {
             handle.node.wait_for_current_cache().await?;
         }
@@ -62,7 +69,7 @@ impl Vfs {
         let node = self.select_node(inode, |other| other.get_content_id() == content_id);
         let is_open = self.find_node(node).is_some();
         if !is_open {
-            self.record_sent_size(node, file.get_size());
+            self.record_sent_attributes(node, &file.get_known_attributes());
         }
         let handle = self.attach_file(thread, node, file, flags).await;
         handle.opener.set(Some(thread));

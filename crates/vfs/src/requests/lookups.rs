@@ -39,8 +39,10 @@ impl Vfs {
     }
 
     /// Call for each reply that has attributes, and only if the kernel gets it.
-    pub fn record_sent_size(&self, node: NodeId, size: u64) {
-        self.mount.table.borrow_mut().record_reply(node, size);
+    pub fn record_sent_attributes(&self, node: NodeId, attributes: &Attributes) {
+        let mut table = self.mount.table.borrow_mut();
+        table.record_reply(node, attributes.size);
+        table.record_ownership(node, attributes.get_ownership());
     }
 
     pub fn forget_node(&self, node: NodeId, lookup_count: u64) {

@@ -7,6 +7,7 @@
 //! handles, and their former inode gets another node if it becomes visible again.
 
 use pandofs_client::{Inode, VersionId};
+use pandofs_protocol::Ownership;
 use pandofs_runtime::HashMap;
 
 use crate::NodeId;
@@ -39,6 +40,8 @@ pub struct NodeTable {
     serial_number: u64,
     /// For each node that the kernel has, unless it has forgotten a part of its lookups.
     sent_sizes: HashMap<NodeId, SentSize>,
+    /// Likewise. It is `None` if the kernel has had another ownership, and can have ignored the last one.
+    sent_ownerships: HashMap<NodeId, Option<Ownership>>,
     kept_pages: HashMap<NodeId, KeptPages>,
 }
 
@@ -69,6 +72,7 @@ impl NodeTable {
 
     pub fn forget_lookups(&mut self, id: NodeId, lookup_count: u64) {
         self.sent_sizes.remove(&id);
+        self.sent_ownerships.remove(&id);
         match self.aliases.get_mut(&id) {
             Some((_, count)) if *count > lookup_count => *count -= lookup_count,
             _ => _ = self.remove_alias(id),
@@ -113,6 +117,20 @@ impl NodeTable {
     /// A request shows that the kernel has the node, so it can ignore the size in the reply.
     pub fn record_request(&mut self, id: NodeId) {
         self.sent_sizes.entry(id).or_insert(SentSize { size: 0, is_unconfirmed: true });
+        self.sent_ownerships.entry(id).or_default();
+    }
+
+    pub fn record_ownership(&mut self, id: NodeId, ownership: Ownership) {
+        self.sent_ownerships.entry(id).or_insert(Some(ownership)).take_if(|last| *last != ownership);
+    }
+
+    /// The kernel has been seen to have `ownership`.
+    pub fn confirm_ownership(&mut self, id: NodeId, ownership: Ownership) {
+        self.sent_ownerships.entry(id).and_modify(|last| *last = Some(ownership));
+    }
+
+    pub fn has_ownership(&self, id: NodeId, ownership: Ownership) -> bool {
+        self.sent_ownerships.get(&id) == Some(&Some(ownership))
     }
 
     pub fn keep_pages(&mut self, id: NodeId, version: Option<VersionId>) {

@@ -15,19 +15,14 @@ impl Context {
     /// Whether this request for the attributes of a file of `kind` is known to be that of `access(W_OK)` on it, which the kernel
     /// would answer by the mode alone.
     pub async fn is_asking_for_write_access(&self, kind: FileKind) -> bool {
-        let is_final = match kind {
-            FileKind::Directory => {
-                self.mount.kernel_stacks.find_permission_check(self.thread_id) == Some(PermissionCheck::Use)
-            }
-            kind => kind == FileKind::Regular,
-        };
-        if !is_final {
+        if !matches!(kind, FileKind::Regular | FileKind::Directory) {
             return false;
         }
         let Some(call) = SystemCall::read(&self.mount, self.thread_id).await else { return false };
-        call.read_access_mask(&self.mount, self.thread_id, kind)
-            .await
-            .is_some_and(|mask| mask.0 & AccessMask::WRITE.0 != 0)
+        let mask = call.read_access_mask(&self.mount, self.thread_id, kind).await;
+        // The thread sleeps by now, so its stack is complete.
+        let is_final = || self.mount.kernel_stacks.find_permission_check(self.thread_id) == Some(PermissionCheck::Use);
+        mask.is_some_and(|mask| mask.0 & AccessMask::WRITE.0 != 0) && (kind == FileKind::Regular || is_final())
     }
 
     /// The attributes for a request on `node`, if it is a permission check of a directory that should do without exact times.

@@ -9,5 +9,5 @@ Found by a model tester.
   300 ms for the file's data anyway.
 - **Rejected on paper.** A fill that delays its refresh would finish, but each `read` would still cost a round trip, and other mounts would wait for it. Old bytes cannot enter the page cache, because a later reader
   can be waiting for the same page. A tree whose old extents are below stable pages needs another format.
-- **Cost.** Each such page crosses the link, while the file has a reader at that site. On a link whose round trip exceeds 300 ms by a merge interval, a reader can still starve. That was not tested.
+- **Cost.** Each such page crosses the link, while the file has a reader at that site. On a link whose round trip exceeds 300 ms by a merge interval, a reader could still starve. From munich to sydney, it did not.
 - **Test.** `tests/cases/reader_of_growing_log_starves.py`. `reader_of_growing_log_gets_eio.py` now ends in 58 s, of which it sleeps 54.

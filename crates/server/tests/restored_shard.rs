@@ -140,6 +140,23 @@ fn an_idle_client_reveals_the_loss_of_its_last_commit() {
 }
 
 #[test]
+fn a_new_topology_leader_reports_a_rollback_before_it_has_polled() {
+    Simulation::run(1, async |simulation| {
+        let setup = Setup::start(simulation).await;
+        let cluster = &setup.cluster;
+        create_client(cluster, AUSTIN).set_attributes(setup.result, create_changes()).await.unwrap();
+        simulation.sleep(5 * SECOND).await;
+        setup.kill_shard();
+        setup.restart_shard(true).await;
+        assert_eq!(setup.get_outcome().await, (true, false));
+        // No poll completes without this shard.
+        setup.kill_shard();
+        cluster.kill_node(cluster.find_leader(AUSTIN, ShardId::TOPOLOGY).await.unwrap());
+        assert_eq!(setup.get_outcome().await, (true, false));
+    });
+}
+
+#[test]
 fn a_change_that_depends_on_a_commit_of_a_restarted_shard_is_replicated() {
     check_dependent_change(false);
 }

@@ -92,6 +92,8 @@ impl Replication {
         let (own, state) = (&mut positions[self.shards.site.to_index()], self.shards.load_merge_state());
         own.complete.raise_all(&state.complete);
         (own.merged, own.retirements, own.site_count) = (state.merged, state.retirements, state.site_count);
+        own.restored_sites
+            .extend(self.shards.find_rolled_back_site().filter(|site| !own.restored_sites.contains(site)));
         describe_points(own, &self.shards.load_recovery_points());
         (own.damaged_file_count, own.audit_state) =
             (self.shards.load_damage().subject_count, self.get_audit_state(&self.shards));

@@ -11,6 +11,7 @@ use std::cell::Cell;
 use std::ops::Range;
 
 use pandofs_storage::Table;
+use pandofs_transport::{ShardId, SiteId};
 use serde::{Deserialize, Serialize};
 
 use super::command::{Command, Intent, Proposal};
@@ -141,7 +142,7 @@ fn load_record(table: &Table) -> CommitRecord {
     load_or_default(table, COMMIT_RECORD_KEY)
 }
 
-pub(super) async fn record_rollback(leader: &Leader) -> Result<(), StoreError> {
+pub(crate) async fn record_rollback(leader: &Leader) -> Result<(), StoreError> {
     leader.rollback_check.is_rolled_back.set(true);
     leader.rollback_check.is_intact.set(false);
     let stored = load_record(&leader.table);
@@ -173,6 +174,11 @@ impl Leader {
 }
 
 impl Shards {
+    /// This site if its topology shard has stored a rollback of any shard. A new leader reports that until it has polled.
+    pub(crate) fn find_rolled_back_site(&self) -> Option<SiteId> {
+        load_record(&self.get_replica(ShardId::TOPOLOGY).borrow().table).is_rolled_back.then_some(self.site)
+    }
+
     /// Must precede the first transaction of `leader`.
     pub(crate) fn store_gap(&self, leader: &Leader, replica: &Replica) {
         let gap = find_last_commit(replica) + 1..leader.clock.generate_timestamp();

@@ -28,7 +28,7 @@ use crate::replication::recovery::describe_points;
 use crate::replication::stability::Announcement;
 use crate::shard::command::TransactionId;
 use crate::shard::leader::Leader;
-use crate::shard::rollback::combine_reports;
+use crate::shard::rollback::{CommitReport, combine_reports, record_rollback};
 use crate::shard::rows::MergeState;
 
 /// A poll is repeated after each such time without all answers.
@@ -214,6 +214,9 @@ impl Poller {
         let (shard_count, now) = (replies.len(), self.leader.runtime.get_monotonic_time());
         let reports = Vec::from_iter(replies.into_iter().flatten());
         self.directive.borrow_mut().is_checkpoint_overdue = reports.iter().any(|report| report.is_checkpoint_overdue);
+        if reports.iter().any(|report| matches!(report.commits, CommitReport::RolledBack)) {
+            record_rollback(&self.leader).await.ok()?;
+        }
         if reports.len() < shard_count {
             return None;
         }
@@ -276,6 +279,8 @@ impl Poller {
             job_failure: self.failures.borrow().describe_failure(now),
             ..self.position.borrow().clone()
         };
+        let rolled_back_site = shards.find_rolled_back_site().filter(|site| !position.restored_sites.contains(site));
+        position.restored_sites.extend(rolled_back_site);
         let points = shards.load_recovery_points();
         describe_points(&mut position, &points);
         gossip.update_report(site, self.leader.term, now, position, &self.announcement.borrow());

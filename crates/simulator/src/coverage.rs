@@ -67,6 +67,8 @@ pub const PROBES: &[(&str, u64)] = &[
     ("namespace.move_opposes_pending_move", 2000),
     ("namespace.move_passed_merge", 1000),
     ("namespace.name_group_merged_twice", 200),
+    ("namespace.inode_restricted", 5000),
+    ("namespace.opening_raced", 5000),
     ("namespace.ownerships_requested", 200),
     ("namespace.partition_read_shared", 2000),
     ("namespace.placements_pruned", 200),

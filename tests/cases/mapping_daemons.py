@@ -22,8 +22,9 @@ def signal_first_mount(cluster: Cluster, signal_number: int) -> None:
 
 
 @contextlib.contextmanager
-def start_daemon(cluster: Cluster, finish: Callable[[Path], None]) -> Iterator[None]:
-    """Enters once the daemon has locked `lock` on the first mount, has stored NEW_CONTENT to `ledger`, and has called `finish` with that mount."""
+def start_daemon(cluster: Cluster, finish: Callable[[Path], None], prepare: Callable[[], None] = lambda: None) -> Iterator[None]:
+    """Enters once the daemon has locked `lock` on the first mount, has stored NEW_CONTENT to `ledger`, and has called `finish` with that mount.
+    `prepare` runs before the lock."""
     mount, other_mount = (cluster.get_mount("austin", index) for index in range(2))
     (other_mount / "ledger").write_bytes(OLD_CONTENT)
     (other_mount / "lock").touch()
@@ -47,6 +48,7 @@ def start_daemon(cluster: Cluster, finish: Callable[[Path], None]) -> Iterator[N
     parent = PROCESS_CONTEXT.Process(target=run_daemon)
     parent.start()
     parent.join()
+    prepare()
     connection.send(None)
     pid = connection.recv()
     try:

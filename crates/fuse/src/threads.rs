@@ -66,3 +66,13 @@ pub(crate) fn list_child_sessions(thread_id: u32) -> Vec<u32> {
     let child_ids = children.split_ascii_whitespace().filter_map(|id| id.parse().ok());
     child_ids.flat_map(|id| find_session_id(id).into_iter().chain([id])).collect()
 }
+
+/// The inode numbers of the shared mappings of a thread, on any file system. It waits for the lock of that address space.
+pub(crate) fn list_mapped_inodes(thread_id: u32) -> Vec<u64> {
+    let parse_line = |line: &str| {
+        let mut fields = line.split_ascii_whitespace();
+        fields.nth(1).filter(|permissions| permissions.ends_with('s'))?;
+        fields.nth(2)?.parse().ok()
+    };
+    read_process_file(&thread_id.to_string(), "maps").lines().filter_map(parse_line).collect()
+}

@@ -27,7 +27,7 @@ impl OpenFiles {
         self.commits_changed.notify_waiters();
     }
 
-    /// Fails while a conflict copy waits for disk space.
+    /// Fails while a conflict copy waits for disk space or for data.
     pub(super) fn check_copies_saved(&self) -> Result<(), Error> {
         self.unsaved_copies.borrow().values().find_map(|copy| copy.error).map_or(Ok(()), Err)
     }
@@ -99,7 +99,7 @@ impl Buffer {
 }
 
 impl ConflictCopy {
-    /// Returns whether the copy is saved. On full disks, a task repeats the attempt for as long as the copy is listed.
+    /// Returns whether the copy is saved. On full disks, or while data is missing, a task repeats the attempt for as long as the copy is listed.
     async fn save_or_defer(self) -> bool {
         probe!("client.fenced_edits_copied");
         let result = self.save_content().await;
@@ -120,9 +120,13 @@ impl ConflictCopy {
     /// Returns whether another attempt must follow.
     fn record_attempt(&self, result: Result<(), Error>) -> bool {
         let Err(error) = result else { return false };
-        let is_disk_full = error == ChunkError::NoSpace.into() || error == NamespaceError::MetadataDiskFull.into();
+        let may_end = matches!(
+            error,
+            Error::Content(ChunkError::NoSpace | ChunkError::Unavailable)
+                | Error::Namespace(NamespaceError::MetadataDiskFull)
+        );
         let mut copies = self.writer.shared.open_files.unsaved_copies.borrow_mut();
-        let Some(copy) = copies.get_mut(&self.ticket).filter(|_| is_disk_full) else {
+        let Some(copy) = copies.get_mut(&self.ticket).filter(|_| may_end) else {
             tracing::warn!(inode = ?self.file.inode, %error, "the conflict copy of a fenced file was not saved");
             return false;
         };

@@ -11,6 +11,9 @@ const MAX_THREAD_COUNT: usize = 256;
 
 pub(super) type Jobs = BTreeSet<Job>;
 
+/// Returns the inode numbers of the shared mappings of a thread. It can block.
+pub type MappingLookup = fn(ThreadId) -> Vec<u64>;
+
 /// Returns the sessions of the ancestors of a thread.
 pub type AncestorLookup = Box<dyn Fn(ThreadId) -> Vec<u32>>;
 
@@ -50,6 +53,25 @@ impl Client {
     /// Makes the locks of a job also guard the changes of the sessions that it starts. Call it before any open.
     pub fn set_ancestor_lookup(&self, list_ancestor_sessions: AncestorLookup) {
         self.shared.open_files.list_ancestor_sessions.get_or_init(|| list_ancestor_sessions);
+    }
+
+    /// Lets the release of a lock find the mappings that its thread has inherited. Call it before any open.
+    pub fn set_mapping_lookup(&self, list_mapped_inodes: MappingLookup) {
+        self.shared.open_files.list_mapped_inodes.set(Some(list_mapped_inodes));
+    }
+
+    /// Attributes the unsaved stores up to the edit `last_number` to the job of this client, if its thread maps their file.
+    pub(super) async fn claim_mapped_stores(&self, last_number: u64) {
+        let (mut buffers, runtime, thread) = (self.list_savable_buffers(), self.get_runtime(), self.thread);
+        buffers.retain(|buffer| {
+            buffer.lock_state().iter_batches().any(|batch| batch.has_stores && batch.first_number <= last_number)
+        });
+        let lookup = self.shared.open_files.list_mapped_inodes.get();
+        let Some(list_inodes) = lookup.filter(|_| !buffers.is_empty()) else { return };
+        let (job, read) = (self.find_job(), runtime.run_blocking(move || list_inodes(thread)));
+        let numbers = runtime.run_with_timeout(self.get_call_timeout(), read).await.unwrap_or_default();
+        buffers.retain(|buffer| numbers.contains(&buffer.lock_state().get_base().get_inode_number()));
+        buffers.iter().for_each(|buffer| buffer.lock_state().add_storing_job(job));
     }
 
     /// Adds the job of this client to the held and the lost locks of its ancestors.

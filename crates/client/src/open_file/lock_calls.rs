@@ -13,10 +13,9 @@ use pandofs_protocol::{Call, FileReference, LockHolder, LockOutcome, LockRegistr
 
 use super::acquisition::Caller;
 use super::buffer::{Activity, Buffer};
-use super::jobs::list_guarded_jobs;
 use super::lock_set::LockSet;
 use super::lock_table::LockGroup;
-use super::state::{HandleId, TRUSTED_LEASE};
+use super::state::{HandleId, Job, TRUSTED_LEASE};
 use super::{Barrier, Level};
 use crate::error::expect_reply;
 use crate::rpc::connection::PendingCall;
@@ -109,9 +108,11 @@ impl Buffer {
             group.fence_buffers();
         }
         if is_exclusive && !result.is_err_and(Error::is_outage) && !client.list_savable_buffers().is_empty() {
-            let holders = &self.lock_state().handles.list_jobs(handle) | &[client.find_job()].into();
-            let mut jobs = list_guarded_jobs(holders, client.credentials.uid);
+            let mut jobs = &self.lock_state().handles.list_jobs(handle) | &[client.find_job()].into();
             jobs.extend(self.get_table().locking_handles.borrow().get(&handle).iter().flat_map(|each| &each.jobs));
+            // Any user can release a lock, which must not fence the mappings of others.
+            jobs.retain(Job::is_caller);
+            Box::pin(client.claim_mapped_stores(last_number)).await;
             let save = async || self.save_or_reject_guarded_edits(client, &jobs, last_number).await;
             result = result.and(self.repeat_through_outage(save).await);
         }

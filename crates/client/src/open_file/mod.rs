@@ -56,7 +56,7 @@ mod write_order;
 
 pub use self::edit::Edit;
 pub use self::file::File;
-pub use self::jobs::AncestorLookup;
+pub use self::jobs::{AncestorLookup, MappingLookup};
 pub(crate) use self::lock_guards::LockGuard;
 pub use self::open::OpenOptions;
 pub use self::order_scope::SessionLookup;

@@ -14,7 +14,7 @@ use tokio::sync::{Notify, oneshot};
 
 use super::buffer::Buffer;
 use super::conflict_copies::UnsavedCopy;
-use super::jobs::{AncestorLookup, Jobs};
+use super::jobs::{AncestorLookup, Jobs, MappingLookup};
 use super::lock_guards::LockingHandle;
 use super::node_clock::NodeClock;
 use super::read::SpliceCheck;
@@ -74,6 +74,7 @@ pub(crate) struct OpenFiles {
     pub(super) is_same_process: OnceCell<ProcessComparison>,
     pub(super) find_session: OnceCell<SessionLookup>,
     pub(super) find_job_session: OnceCell<SessionLookup>,
+    pub(super) list_mapped_inodes: Cell<Option<MappingLookup>>,
     pub(super) list_ancestor_sessions: OnceCell<AncestorLookup>,
     /// Its recent results, by the thread and its job.
     pub(super) ancestor_jobs: RefCell<BTreeMap<(u32, Job), Jobs>>,
@@ -108,6 +109,7 @@ impl OpenFiles {
             unreported_drops: RefCell::default(),
             unsaved_copies: RefCell::default(),
             find_job_session: OnceCell::new(),
+            list_mapped_inodes: Cell::new(None),
             list_ancestor_sessions: OnceCell::new(),
             ancestor_jobs: RefCell::default(),
             uses_page_caches: Cell::new(false),

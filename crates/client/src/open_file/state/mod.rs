@@ -296,6 +296,12 @@ impl FileState {
             .for_each(|batch| batch.jobs.extend([job]));
     }
 
+    /// `job` can have made the unsaved stores.
+    pub fn add_storing_job(&mut self, job: Job) {
+        let batches = self.sent_edits.iter_mut().chain(&mut self.new_edits);
+        batches.filter(|batch| batch.has_stores).for_each(|batch| batch.jobs.extend([job]));
+    }
+
     /// `jobs` have lost a lock.
     pub fn mark_unguarded_edits(&mut self, jobs: &BTreeSet<Job>) {
         for batch in self.sent_edits.iter_mut().chain(&mut self.new_edits) {

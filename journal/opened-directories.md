@@ -26,6 +26,7 @@ A move into the opened directory counts as a write, unless the opening would hav
 
 The first version also restricted what a writer had itself taken out of the private directory, which `repeating_an_undone_move_out_of_a_private_directory_publishes_it` caught. A move no longer counts
 if the writer's site has moved that directory out of the same parent. The rule for lost moves then decides.
+A model tester found the same for a `chmod` at both sites. The directory's register has the writer's concurrent assignment, which now replaces the former ownership for its later writes.
 
 ## Cost
 
@@ -40,6 +41,7 @@ Not measured. By the code:
 
 - Other sites show the file until the restriction arrives. That takes a round trip, or as long as the site of the opening is cut off (`write_is_public_until_opening_site_merges_it`).
   If that site is retired first, nobody restricts the file. The second option would close this. In exactly that state the logs are not trimmed, so only its cost stands in the way.
+- A writer that has merged a third site's opening still counts as having seen the barrier (`third_site_opening_restricts_public_write`). Telling that needs the whole vector of each merge record, and only this site's entry is kept.
 - Edits that are saved after their site has merged the opening have observed it.
 - An opening that commits while a merge is past its check acts as if it had followed that merge.
 - A directory that its site has moved twice counts as seen in both former parents, which errs on the safe side.

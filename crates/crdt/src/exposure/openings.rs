@@ -38,7 +38,7 @@ impl ContentChange {
 }
 
 /// The directories that can have been barriers above some directory, as a site has seen them.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct PathView {
     /// Each has its ownership, unless that is the one of the merged tree.
     pub directories: Vec<(Inode, Option<Ownership>)>,

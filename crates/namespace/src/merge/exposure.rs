@@ -248,6 +248,8 @@ impl ExposureCheck {
                     write_search_access(directory, Some(access), &mut |write| writes.push(write));
                 }
                 if let Some(check) = &mut self.openings {
+                    let assignments = message.openings.assignments.into_iter();
+                    check.assignments.extend(assignments.map(|(inode, at, value)| ((inode, at.origin), (at, value))));
                     check.changes.extend(message.openings.changes);
                     check.file_ownerships.extend(message.openings.file_ownerships);
                 }
@@ -330,7 +332,7 @@ pub(super) async fn answer_requests(
     let mut outbox = Outbox::new(state, shard);
     let reply = outbox.get_message(ShardId::TOPOLOGY);
     report_content_changes(state, shard, step, (&openings.ranges, file_writes), reply).await?;
-    let Message { ownerships, search_accesses, .. } = reply;
+    let Message { ownerships, search_accesses, openings, .. } = reply;
     for directory in access_requests.into_iter().filter(|directory| headers[directory].is_known()) {
         step.yield_if_due().await?;
         search_accesses
@@ -340,6 +342,10 @@ pub(super) async fn answer_requests(
         step.yield_if_due().await?;
         let registers = members.iter().map(|member| &headers[member].attributes.common.ownership);
         ownerships.push((*directory, AccessRegister::combine_members(registers)));
+        if step.index == super::SPLITTING_STEP {
+            let assignments = headers[directory].attributes.common.ownership.list_current_assignments();
+            openings.assignments.extend(assignments.filter_map(|(at, value, ..)| Some((*directory, at?, value))));
+        }
     }
     step.send_all(outbox.encode_messages());
     Ok(())

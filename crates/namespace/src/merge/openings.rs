@@ -14,7 +14,8 @@
 use std::collections::BTreeMap;
 
 use pandofs_crdt::{
-    ContentChange, FileKind, Inode, Ownership, PathView, Restrictions, SearchAccess, find_opening_restriction,
+    ContentChange, FileKind, Inode, Ownership, PathView, Restrictions, SearchAccess, Timestamp,
+    find_opening_restriction,
 };
 use pandofs_protocol::is_directory_inode;
 use pandofs_runtime::{HashMap, HashSet};
@@ -114,6 +115,10 @@ pub(super) struct OpeningCheck {
     input: OpeningInput,
     pub changes: Vec<ContentChange>,
     pub file_ownerships: Vec<(Inode, Ownership)>,
+    /// By directory and site: the newest change of its access, unless another one has observed that.
+    pub assignments: HashMap<(Inode, SiteId), (Timestamp, Ownership)>,
+    /// The directories with an unstable change of access of this site that the viewer has merged.
+    merged_changes: HashSet<(Inode, Viewer)>,
     views: HashMap<(Inode, Viewer), PathView>,
 }
 
@@ -126,6 +131,8 @@ impl OpeningCheck {
             changes: read_content_changes(state, ShardId::TOPOLOGY, step, &input.ranges).await?,
             input,
             file_ownerships: Vec::new(),
+            assignments: HashMap::default(),
+            merged_changes: HashSet::default(),
             views: HashMap::default(),
         })
     }
@@ -156,7 +163,7 @@ impl OpeningCheck {
         }
         for (start, viewer) in required_views {
             let view = self.add_view(copy, start, viewer);
-            directories.extend(view.directories.iter().filter(|(_, former)| former.is_none()).map(|(each, _)| *each));
+            directories.extend(view.directories.iter().map(|(each, _)| *each));
         }
         directories
     }
@@ -169,12 +176,29 @@ impl OpeningCheck {
     ) {
         ownerships.extend(self.file_ownerships.iter().copied());
         for change in &self.changes {
-            let viewer = self.get_viewer(change);
-            let get_view = |start, is_seen| &self.views[&(start, if is_seen { viewer } else { MERGED_VIEWER })];
+            let starts = change.sources.iter().chain(&change.former_parent);
+            let seen = HashMap::from_iter(starts.map(|&start| (start, self.create_seen_view(start, change))));
+            let get_view = |start, is_seen| if is_seen { &seen[&start] } else { &self.views[&(start, MERGED_VIEWER)] };
             if let Some((scope, causes)) = find_opening_restriction(change, get_view, &ownerships) {
                 restrictions.entry(change.inode).or_default().add_restriction(scope, &causes);
             }
         }
+    }
+
+    /// Where the site of `change` has itself replaced the former ownership of a directory before that, it has seen its own.
+    fn create_seen_view(&self, start: Inode, change: &ContentChange) -> PathView {
+        let viewer = self.get_viewer(change);
+        let mut view = self.views[&(start, viewer)].clone();
+        for (directory, former) in &mut view.directories {
+            if let Some(&(assigned_at, ownership)) = self.assignments.get(&(*directory, viewer.site))
+                && former.is_some()
+                && assigned_at < change.timestamp
+                && !self.merged_changes.contains(&(*directory, viewer))
+            {
+                *former = Some(ownership);
+            }
+        }
+        view
     }
 
     fn get_viewer(&self, ContentChange { timestamp, .. }: &ContentChange) -> Viewer {
@@ -185,7 +209,7 @@ impl OpeningCheck {
 
     /// The path of `start` without this site's changes that `viewer` has not observed. It follows all former parents of a directory.
     fn add_view(&mut self, copy: &JobTopology, start: Inode, viewer: Viewer) -> &PathView {
-        let Self { site, input: OpeningInput { tree, departures, .. }, views, .. } = self;
+        let Self { site, input: OpeningInput { tree, departures, .. }, views, merged_changes, .. } = self;
         views.entry((start, viewer)).or_insert_with(|| {
             let (mut view, mut visited, mut pending) = (PathView::default(), HashSet::default(), vec![start]);
             while let Some(directory) = pending.pop() {
@@ -194,6 +218,13 @@ impl OpeningCheck {
                 }
                 pending.extend(copy.topology.get_members(&directory).iter().filter(|&&member| member != directory));
                 let former = copy.path_changes.find_former_access(directory, viewer.observed_time);
+                if copy
+                    .path_changes
+                    .find_former_access(directory, 0)
+                    .is_some_and(|(at, _)| at.time <= viewer.observed_time)
+                {
+                    merged_changes.insert((directory, viewer));
+                }
                 let is_open =
                     directory != Inode::ROOT && tree.combine_members(copy, &[directory]) == SearchAccess::Open;
                 if former.is_some() || !is_open {

@@ -153,6 +153,8 @@ fn barrier_that_the_writer_has_not_seen_restricts_nothing() {
 fn writer_that_has_opened_the_directory_too_publishes_its_own_write() {
     let opening = "mv private/d public/d";
     check_opening("mkdir private/d", &format!("create private/d/f new; {opening}; create public/d/g new"), opening, "");
+    let writes = "create team/early secret; chmod team 755; create team/late new";
+    check_opening("mkdir open/d", writes, "chmod team 755", "team/early=640");
 }
 
 #[test]

@@ -7,3 +7,16 @@ Found by the mode `sudden` of `tests/stress/file-data`.
 - **Fix.** Marker files bracket each operation. By causal order, they tell which operations can have arrived during a call, and only their versions count as ended by it.
 - **Cost.** The check cannot judge those versions: 352 of 2,201 in 15 runs. One of them was missing, and none of the others. That supports the cause, but does not prove it for the earlier runs.
 - **Test.** The load itself.
+
+## Later runs
+
+These used new seeds, `KNOWN_BUGS=1` and a debug build with the [write activities](../../write-activities.md). Up to eight clusters shared three cores. No run with a backlog has passed yet.
+
+| Mode | Passed | Failed | Failures |
+|---|---|---|---|
+| `hold` | 5 | 0 | Mixed bytes of two writers at one site, with a backlog |
+| `loss` | 12 | 2 | The same once, with a backlog. Once, a file with a suffix was emptied, and its content had another suffix. |
+| `sudden` | 4 | 2 | `sync` waited for the retired site |
+
+The mixed bytes were the fault of the load: an operation had outlasted its round, and wrote one file together with the next. They now take turns.
+The other two are known issues. By reading, `sync` takes each site for active if no site names the retirements within 2 s. The emptied file is not traced.

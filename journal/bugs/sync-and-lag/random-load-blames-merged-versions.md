@@ -10,13 +10,13 @@ Found by the mode `sudden` of `tests/stress/file-data`.
 
 ## Later runs
 
-These used new seeds, `KNOWN_BUGS=1` and a debug build with the [write activities](../../write-activities.md). Up to eight clusters shared three cores. No run with a backlog has passed yet.
+These used new seeds, `KNOWN_BUGS=1` and a debug build with the [write activities](../../write-activities.md). Up to eight clusters shared three cores. Three runs had a backlog, and one of them passed.
 
 | Mode | Passed | Failed | Failures |
 |---|---|---|---|
-| `hold` | 5 | 0 | Mixed bytes of two writers at one site, with a backlog |
-| `loss` | 12 | 2 | The same once, with a backlog. Once, a file with a suffix was emptied, and its content had another suffix. |
-| `sudden` | 4 | 2 | `sync` waited for the retired site |
+| `hold` | 5 | 1 | Mixed bytes of two writers at one site, with a backlog |
+| `loss` | 13 | 2 | The same once, with a backlog. Once, a file with a suffix was emptied, and its content had another suffix. |
+| `sudden` | 4 | 3 | `sync` waited for the retired site |
 
 The mixed bytes were the fault of the load: an operation had outlasted its round, and wrote one file together with the next. They now take turns.
 The other two are known issues. By reading, `sync` takes each site for active if no site names the retirements within 2 s. The emptied file is not traced.

@@ -198,11 +198,14 @@ fn list_site_problems(site: &SiteReport, now: f64) -> Vec<Problem> {
     if let Some(shards) = format_shards(&site.unavailable_shards) {
         let description =
             format!("no leader answers from this machine; without one, calls fail and replication stops: {shards}");
-        problems.push(create_problem(
-            Unavailable,
-            description,
-            "Start the nodes that are down. A shard needs two of three, and a new site all of its nodes.",
-        ));
+        let action = if !site.nodes.iter().all(NodeReport::is_running) {
+            "Start the nodes that are down. A shard needs two of three, and a new site all of its nodes."
+        } else if site.list_nodes_in_state(NodeState::DiskFull).next().is_some() {
+            FULL_DISK_ACTION
+        } else {
+            "All nodes run. Check their disks, their logs, and the network between them."
+        };
+        problems.push(create_problem(Unavailable, description, action));
     }
     let is_recovering =
         |name: &String| site.nodes.iter().any(|node| node.name == *name && node.state == NodeState::CatchingUp);
@@ -515,6 +518,20 @@ mod tests {
             sites[0].nodes[..full_count].iter_mut().for_each(|node| node.state = NodeState::DiskFull);
             let summary = ClusterReport::new(0.0, sites, Vec::new(), Vec::new()).summary;
             assert!(summary.starts_with(expected), "{summary}");
+        }
+    }
+
+    #[test]
+    fn advice_for_a_leaderless_shard_depends_on_the_nodes() {
+        for (state, expected) in [
+            (NodeState::Unreachable, "Start the nodes that are down."),
+            (NodeState::DiskFull, "Free space"),
+            (NodeState::Up, "All nodes run."),
+        ] {
+            let mut sites = create_sites(1, 3);
+            (sites[0].nodes[0].state, sites[0].unavailable_shards) = (state, vec![ShardId(1)]);
+            let action = &list_problems(&sites, &[], 0.0)[0].action;
+            assert!(action.starts_with(expected), "{state:?}: {action}");
         }
     }
 

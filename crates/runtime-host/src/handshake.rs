@@ -21,7 +21,7 @@ use std::sync::Arc;
 
 use pandofs_cluster_config::{ClusterDirectory, RevocationList, Revocations, get_certificate_name};
 use pandofs_runtime::codec::{decode, encode};
-use pandofs_transport::{Layout, LoopAddress, NEWEST_PROTOCOL_VERSION, ProtocolGate, Role};
+use pandofs_transport::{Layout, LoopAddress, NEWEST_PROTOCOL_VERSION, ProtocolGate, Role, Service};
 use rustls::client::{Resumption, verify_server_name};
 use rustls::crypto::{CryptoProvider, aws_lc_rs};
 use rustls::pki_types::{CertificateDer, ServerName};
@@ -43,6 +43,13 @@ const PROTOCOL_VERSIONS: RangeInclusive<u16> = NEWEST_PROTOCOL_VERSION - 1..=NEW
 const UPGRADED_VERSIONS: RangeInclusive<u16> = NEWEST_PROTOCOL_VERSION..=NEWEST_PROTOCOL_VERSION;
 /// The greetings of earlier versions name only one.
 const FIRST_RANGE_VERSION: u16 = 4;
+
+/// The authenticated peer of an accepted connection.
+pub(crate) struct Dialer {
+    pub role: Role,
+    pub is_bulk: bool,
+    versions: RangeInclusive<u16>,
+}
 
 pub(crate) type Stream = TlsStream<Socket>;
 type LayoutHash = [u8; 16];
@@ -130,8 +137,8 @@ impl Handshaker {
         }
     }
 
-    /// Continues after the plaintext byte. Also returns the authenticated role of the dialer, and its bulk flag.
-    pub async fn accept_stream(&self, socket: TcpStream, loop_index: u8) -> io::Result<(Stream, Role, bool)> {
+    /// Continues after the plaintext byte. Also returns what the dialer's greeting has established.
+    pub async fn accept_stream(&self, socket: TcpStream, loop_index: u8) -> io::Result<(Stream, Dialer)> {
         let socket = Socket::new(socket)?;
         let mut stream = self.acceptor.accept(socket).await?.into();
         let (peer_versions, greeting) = match read_greeting::<DialerGreeting>(&mut stream, PROTOCOL_VERSIONS).await {
@@ -152,7 +159,15 @@ impl Handshaker {
         role = role.and_then(|role| check_versions(&peer_versions, &versions).map(|()| role));
         let reply = (role.as_ref().err().map(io::Error::to_string), der.len() as u32);
         write_greeting(&mut stream, versions, &reply, der).await?;
-        Ok((stream, role?, is_bulk))
+        Ok((stream, Dialer { role: role?, is_bulk, versions: peer_versions }))
+    }
+
+    /// Once the gate is open, tables have rows that an administrator of the previous version would take for corrupt.
+    pub fn check_service(&self, dialer: &Dialer, service: Service) -> io::Result<()> {
+        if service == Service::Snapshot && dialer.role == Role::Administrator && self.protocol_gate.is_open() {
+            return check_versions(&dialer.versions, &UPGRADED_VERSIONS);
+        }
+        Ok(())
     }
 
     fn adopt_node_versions(&self, versions: &RangeInclusive<u16>) {

@@ -108,7 +108,7 @@ async fn serve_connection(
     dispatcher: &Dispatcher,
 ) -> io::Error {
     let handshake = async { handshaker.accept_stream(TcpStream::from_std(socket)?, loop_index).await };
-    let (stream, role, is_bulk) = match timeout(CONNECT_TIMEOUT, handshake).await {
+    let (stream, dialer) = match timeout(CONNECT_TIMEOUT, handshake).await {
         Ok(Ok(accepted)) => accepted,
         Ok(Err(error)) => return error,
         Err(elapsed) => return elapsed.into(),
@@ -127,14 +127,20 @@ async fn serve_connection(
                         queue.push_frame(Frame::Reply { call, reply });
                     }
                 });
-                dispatcher.dispatch_request(role, service, payload, send_reply);
+                match handshaker.check_service(&dialer, service) {
+                    Ok(()) => dispatcher.dispatch_request(dialer.role, service, payload, send_reply),
+                    Err(error) => {
+                        tracing::warn!("refused an administrator's read of raw rows, as for `fsck`: {error}");
+                        send_reply.into_iter().for_each(|send_reply| send_reply(Err(CallError::Rejected)));
+                    }
+                }
             }
             Frame::Reply { .. } => return Err(create_protocol_error("the dialer sent a reply".into())),
         }
         Ok(())
     };
     let certificate = handshaker.get_peer_certificate(&stream);
-    let connection = match is_bulk {
+    let connection = match dialer.is_bulk {
         true => Either::Left(run_bulk_connection(stream, Side::Acceptor, &queue, handle_frame)),
         false => Either::Right(run_connection(stream, Side::Acceptor, &queue, handle_frame)),
     };

@@ -30,6 +30,7 @@ describe the code as it was when they were written. [The manual](../README.md#do
 - [Two histories of one origin](second-histories.md)
 - [Running adjacent protocol versions together](protocol-ranges.md)
 - [Storage engine](storage-engine.md)
+- [Free space for merges](merge-space.md)
 - [Damaged tables](damaged-tables.md)
 - [Torn sectors, failed syncs and bad sectors](disk-faults.md)
 - [Transport and runtime](transport-and-runtime.md)

@@ -4,11 +4,11 @@ Right outcome: deletions keep working, because the log of the refusals does not 
 
 import errno
 import os
-import shutil
 import time
 from pathlib import Path
 
 from common import IS_CONTROL, MIB, PROCESS_CONTEXT, Cluster, Result, run_case, run_command
+from loop_disks import move_to_loop_disks
 
 
 def repeat_create(path: Path) -> None:
@@ -27,19 +27,7 @@ def get_available_bytes(directory: Path) -> int:
 
 def check_deletions(work_directory: Path) -> Result:
     cluster = Cluster(work_directory, "--sites 1 --mounts 2")
-    cluster.run_dev("down")
-    directories = sorted((cluster.directory / "data").iterdir())
-    for directory in directories:
-        # Over 4 GiB, so the reserve has its full size of 256 MiB. The image stays sparse.
-        copy, image = directory.rename(work_directory / "copy"), work_directory / f"{directory.name}.img"
-        directory.mkdir()
-        run_command("truncate", "-s", "6G", image)
-        run_command("mkfs.ext4", "-q", "-m", "0", image)
-        run_command("mount", "-o", "loop,discard", image, directory)
-        (directory / "lost+found").rmdir()
-        run_command("cp", "-a", f"{copy}/.", directory)
-        shutil.rmtree(copy)
-    cluster.run_dev("up")
+    directories = move_to_loop_disks(cluster, work_directory)
     mounts = [cluster.get_mount("austin", index) for index in range(2)]
     for index in range(8):
         (mounts[0] / f"job{index}").mkdir()

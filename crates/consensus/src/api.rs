@@ -78,7 +78,8 @@ pub struct ConsensusOptions {
     pub snapshot_page_bytes: usize,
     /// The limit on the rate of all snapshots that this node sends.
     pub snapshot_bytes_per_second: u64,
-    /// The disk counts as full below this many available bytes, or below 1/16 of its size if that is less.
+    /// The disk counts as full below this many available bytes, or below 1/16 of its size if that is less. Large tables raise
+    /// that to what their merges need.
     pub reserved_disk_bytes: u64,
 }
 

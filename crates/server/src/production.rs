@@ -19,7 +19,7 @@ use pandofs_runtime::SharedRuntime;
 use pandofs_runtime::codec::encode;
 use pandofs_runtime::counters::read_counters;
 use pandofs_runtime_host::{HostDisk, HostError, HostNetwork, LoopQueues, run_on_runtime, serve_revocations};
-use pandofs_storage::{LsmEngine, LsmOptions};
+use pandofs_storage::{LsmEngine, LsmOptions, SpaceLedger};
 use pandofs_transport::{LoopAddress, NEWEST_PROTOCOL_VERSION, NodeId, Plane, ProtocolGate, Request, Role, Service};
 use tokio::sync::{Barrier, SetOnce};
 
@@ -52,6 +52,7 @@ pub fn run_node(cluster: &ClusterDirectory, node: NodeId) -> Result<(), ServerEr
         directory,
         chunk_directories,
         disk_monitor,
+        space_ledger: Arc::default(),
         data_plane_started: Barrier::new(usize::from(metadata_loop_count) + 1),
         handover_ended: Barrier::new(metadata_loop_count.into()),
         result: SetOnce::new(),
@@ -76,6 +77,8 @@ struct NodeHost<'a> {
     directory: DataDirectory,
     chunk_directories: Vec<ChunkDirectory>,
     disk_monitor: Arc<DiskMonitor>,
+    /// For the engines of the metadata loops.
+    space_ledger: Arc<SpaceLedger>,
     data_plane_started: Barrier,
     handover_ended: Barrier,
     /// That of the first event loop to end, which stops the others.
@@ -112,7 +115,8 @@ impl NodeHost<'_> {
         let options = create_engine_options(self.cluster.get_layout(), plane, queues.loop_index);
         // A process writes less than one run in each microsecond.
         let min_run_id = runtime.get_wall_time() / 1000;
-        let options = LsmOptions { restart_process, min_run_id, ..options };
+        let space_ledger = if plane == Plane::Metadata { self.space_ledger.clone() } else { Arc::default() };
+        let options = LsmOptions { restart_process, min_run_id, space_ledger, ..options };
         let [disk_role, engine_role] = match plane {
             Plane::Metadata => [DiskRole::Log, DiskRole::Tables],
             Plane::Data => [DiskRole::Chunks, DiskRole::ChunkIndex],

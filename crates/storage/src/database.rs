@@ -12,7 +12,7 @@ use tokio::sync::oneshot;
 
 use crate::sealed::{LowerRows, Sealed};
 use crate::table::{Context, FrozenTable};
-use crate::{Engine, Table, TableChanges};
+use crate::{Engine, MergeSpace, Table, TableChanges};
 
 /// The tables of one node.
 pub struct Database {
@@ -61,6 +61,10 @@ impl Database {
     /// Whether the engine can be deferring compaction until a checkpoint without installed runs.
     pub fn has_deferred_compaction(&self) -> bool {
         self.has_deferred_compaction.get()
+    }
+
+    pub fn get_merge_space(&self) -> MergeSpace {
+        self.context.engine.get_merge_space()
     }
 
     /// Whether a table has so many sealed layers and runs that a checkpoint is due for the speed of its reads.

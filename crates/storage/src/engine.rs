@@ -34,6 +34,15 @@ pub trait EngineReader: Send + Sync {
     }
 }
 
+/// The disk space for the merges of an engine, and of the others on its file system.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct MergeSpace {
+    /// With this much available, all rows can be deleted and their space freed.
+    pub required_bytes: u64,
+    /// What the running merges have yet to write. Other writers must leave it available.
+    pub claimed_bytes: u64,
+}
+
 /// Durable ordered tables, one per shard.
 pub trait Engine: EngineReader {
     /// A reader that later checkpoints do not affect.
@@ -50,6 +59,10 @@ pub trait Engine: EngineReader {
     /// Whether a checkpoint with `retention` would start a compaction that frees history rows of `shard`.
     fn is_history_collection_due(&self, _shard: ShardId, _retention: &Retention) -> bool {
         false
+    }
+
+    fn get_merge_space(&self) -> MergeSpace {
+        MergeSpace::default()
     }
 
     /// Applies `tables`, which are in ascending shard order, and blocks until they are durable. Readers and crash

@@ -131,7 +131,7 @@ impl CheckpointWriter<'_> {
             ));
         }
         let (source, options, _) = open_source(family);
-        let mut writer = FamilyWriter::new(self.directory, (source, options), history);
+        let mut writer = FamilyWriter::new(Some(self.directory), (source, options), history);
         while writer.write_next()? {}
         let runs = writer.finish(&mut self.files)?;
         self.add_runs(family, runs);

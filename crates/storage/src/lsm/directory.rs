@@ -284,6 +284,11 @@ impl Directory {
         lock(&self.tables).clone()
     }
 
+    /// A disk that does not tell has no limit.
+    pub fn get_available_bytes(&self) -> u64 {
+        self.disk.get_usage().map_or(u64::MAX, |usage| usage.available_bytes)
+    }
+
     pub fn create_run_file(&self) -> io::Result<(Arc<dyn File>, FileGuard)> {
         let id = RunId(self.next_run_id.fetch_add(1, Ordering::Relaxed));
         Ok((self.disk.open_file(&id.to_string())?, FileGuard { id, disk: Some(self.disk.clone()) }))

@@ -148,12 +148,13 @@ pub(crate) struct FamilyWriter<'a, S> {
 }
 
 impl<'a, S: RowSource> FamilyWriter<'a, S> {
+    /// Without a `directory`, it can only measure its output.
     pub fn new(
-        directory: &'a Directory,
+        directory: Option<&'a Directory>,
         (source, options): (S, RunOptions),
         history: Option<(S, RunOptions, HistoryFilter)>,
     ) -> Self {
-        let create_pipe = |source, options| Pipe { source, writer: RunWriter::new(Some(directory), options) };
+        let create_pipe = |source, options| Pipe { source, writer: RunWriter::new(directory, options) };
         let history = history.map(|(source, options, filter)| {
             let [row_key, stamp, history_key] = Default::default();
             let mut history = HistoryPipe { pipe: create_pipe(source, options), filter, row_key, stamp, history_key };
@@ -179,6 +180,17 @@ impl<'a, S: RowSource> FamilyWriter<'a, S> {
     /// The time that it has waited for the disk.
     pub fn get_sync_time(&self) -> Duration {
         self.iter_writers().map(|writer| writer.sync_time).sum()
+    }
+
+    #[inline]
+    pub fn get_written_bytes(&self) -> u64 {
+        self.iter_writers().map(RunWriter::get_written_bytes).sum()
+    }
+
+    /// See [`RunWriter::discard_buffer`].
+    pub fn discard_buffers(&mut self) {
+        self.rows.writer.discard_buffer();
+        self.history.iter_mut().for_each(|history| history.pipe.writer.discard_buffer());
     }
 
     pub fn finish(self, files: &mut NewRuns) -> io::Result<FamilyRuns> {

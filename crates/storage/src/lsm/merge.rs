@@ -1,5 +1,6 @@
 //! One merge of adjacent runs of a family, of runs of its history family, or of both.
 
+use std::collections::BTreeMap;
 use std::io;
 use std::slice;
 use std::sync::Arc;
@@ -40,6 +41,7 @@ impl Merge {
         tables: &Tables,
         family: Family,
         history: Option<(Family, Retention, DeltaCombiner)>,
+        is_space_short: bool,
         is_busy: impl Fn(Family, RunId) -> bool,
     ) -> Option<Self> {
         let list_candidates = |family| {
@@ -49,7 +51,7 @@ impl Merge {
         let discarded = tables.get_discarded_ranges(family.shard);
         let history_candidates = history.as_ref().map(|(family, retention, _)| (list_candidates(*family), retention));
         let Selection { rows, history: history_indexes, output_bytes, is_compressed } =
-            select_inputs(family.keys, &list_candidates(family), history_candidates, &discarded)?;
+            select_inputs(family.keys, &list_candidates(family), history_candidates, &discarded, is_space_short)?;
         let history = history.zip(history_indexes.last()).map(|((family, retention, combiner), &last_index)| {
             let runs = tables.get_runs(family);
             let [newer, older] = [0..last_index, last_index..runs.len()].map(|indexes| {
@@ -74,11 +76,27 @@ impl Merge {
         self.iter_inputs().flat_map(|inputs| inputs.runs.iter().map(|run| (inputs.family, run.id)))
     }
 
+    /// The oldest input of each family.
+    pub fn iter_oldest_input_ids(&self) -> impl Iterator<Item = (Family, RunId)> {
+        self.iter_inputs().filter_map(|inputs| Some((inputs.family, inputs.runs.last()?.id)))
+    }
+
+    /// The size of the blocks of the input files. A view shares those of its run.
+    pub fn sum_stored_bytes(&self) -> u64 {
+        let runs = self.iter_inputs().flat_map(|inputs| &inputs.runs);
+        BTreeMap::from_iter(runs.map(|run| (run.id, run.get_stored_bytes()))).values().sum()
+    }
+
     pub fn is_paid_by_reads(&self) -> bool {
         is_paid_by_reads(self.iter_inputs().flat_map(|inputs| &inputs.runs))
     }
 
-    pub fn create_writer<'a>(&'a self, directory: &'a Directory) -> io::Result<FamilyWriter<'a, RunSource<'a>>> {
+    /// With `is_dry_run`, the writer creates no file.
+    pub fn create_writer<'a>(
+        &'a self,
+        directory: &'a Directory,
+        is_dry_run: bool,
+    ) -> io::Result<FamilyWriter<'a, RunSource<'a>>> {
         let open_source = |runs, views| {
             let (shard, ranges) = (self.rows.family.shard, self.ranges.iter());
             let mut source = RunSource { directory, shard, runs, views, ranges, cursor: None };
@@ -94,7 +112,11 @@ impl Merge {
             }
             history = Some((open_source(runs, Vec::new())?, inputs.options, filter.clone()));
         }
-        Ok(FamilyWriter::new(directory, (open_source(rows, views)?, self.rows.options), history))
+        Ok(FamilyWriter::new(
+            (!is_dry_run).then_some(directory),
+            (open_source(rows, views)?, self.rows.options),
+            history,
+        ))
     }
 
     /// False if a run of `history` can delete the history row of a stamp, or if a row or its history can be discarded alone.

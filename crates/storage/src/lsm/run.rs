@@ -207,6 +207,11 @@ impl Run {
         self.summary.tags.iter().map(|tag| tag.row_bytes + tag.tombstone_bytes).sum()
     }
 
+    /// The size of all blocks in the file.
+    pub fn get_stored_bytes(&self) -> u64 {
+        self.summary.index.get_offset(self.summary.index.get_block_count())
+    }
+
     /// Whether it can have a key that an older run has too.
     pub fn has_replacements(&self) -> bool {
         self.summary.tags.iter().any(|tag| tag.replacement_count > 0)
@@ -223,8 +228,7 @@ impl Run {
     /// The share of [`Self::get_byte_count`] that is in `range`, to within a block. It is 0 if no row is.
     pub fn estimate_range_bytes(&self, range: &KeyRange) -> u64 {
         let index = &self.summary.index;
-        let (find_offset, file_end) =
-            (|key| index.get_offset(index.find_block(key)), index.get_offset(index.get_block_count()));
+        let (find_offset, file_end) = (|key| index.get_offset(index.find_block(key)), self.get_stored_bytes());
         let stored_bytes = range.end.as_deref().map_or(file_end, find_offset) - find_offset(&range.start);
         (stored_bytes as f64 / file_end as f64 * self.get_byte_count() as f64) as u64
     }

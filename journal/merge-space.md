@@ -25,10 +25,12 @@ The first version failed its test with 12 shards. Merges share a commit, so the 
 ## Cost
 
 - Writes get `ENOSPC` earlier. By the formula, the reserve is about 15% of the metadata with 12 equal shards on a node, and 112% with one, if one family has nearly all bytes.
+  With one shard, 1,500 MiB took 11,400 files with an attribute of 30 KB, and 833 MiB stayed free. Deleting 70% of them then made room within 13 s (one run).
 - Near the reserve, a merge can rewrite 7 bytes for each that it frees, reads its inputs twice, and has normal priority. One that does not fit repeats its dry run after each checkpoint.
 - Calls can time out while they wait for a long merge. That was not seen.
 
 ## What remains
 
-Another program, file data on the same disk or changes from other sites can take the reserve. A merge then starts only once its output fits. The case has 250 MiB left for 1.1 GB of files, and passes
-in this way. With much less, the tombstones fill the disk first, and the site fails calls until someone frees space.
+Another program, file data on the same disk or changes from other sites can take the reserve, and a disk that 0.4.0 has filled lacks it. A merge then starts only once its output fits. The case has 250 MiB left for 1.1 GB of files, and passes
+in this way. With 250 MiB left for the files with attributes, deleting 70% freed nothing: the site stayed up, and creations gave `ENOSPC`.
+With much less, the tombstones fill the disk first, and the site fails calls until someone frees space.

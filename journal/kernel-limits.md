@@ -43,6 +43,8 @@ So does `squashed_root_of_32_bit_program_is_checked`. The table of numbers follo
 | Give the inode an unmapped group, for which root has no override | Not built. The kernel then refuses every write to it, for all users. |
 | Mount without `default_permissions` | `access` then sends a request, but `inotify_add_watch` sends none, and succeeds for every user. |
 
+A [review](review-of-replaced-tests.md#bugs-that-were-called-unfixable) holds that the refusal is a fix, although it denies `stat` too.
+
 ## A writer or a program keeps its mount's readers on its version
 
 Cases: `idle_editor_freezes_readers` and `running_program_freezes_readers`. Handles that were opened through one kernel inode have one size and one page

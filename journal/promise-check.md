@@ -352,3 +352,56 @@ checks. A lag of 0 would have failed both retirements.
 - Permissions, tags, scheduled snapshots, `snapshot restore` and upgrades.
 - That `write_order=session` orders two sessions that share a file. Each client had its own session.
 - Backlogs of more than about 250,000 calls, and a restart beside a site that stays cut off.
+
+## Version 0.5.0, before its last fixes
+
+A model tester checked a release build of `ac2957fb` with `tests/promise-checker`, a model checker of its own and directed tests. The model checker records every state of small
+directories, and compares reads, final trees and snapshots with them. It is not in the repository, and was not tested with planted errors.
+
+**None of these runs lost saved data, returned wrong content, showed an invalid tree or failed to converge. Three promises about full disks were broken.
+The runs shared 7 saturated cores, so they do not show that the time limits hold.** Later commits, among them the fixes, were not checked in this way.
+
+| Promise | Cases of the promise checker | Of the model checker | Violations |
+|---|---|---|---|
+| P1. Saved writes are durable | 24,264 | 14,501 | 0 |
+| P1. Refusals have no effect, and unknown outcomes are atomic | 324 | 30 | 0 |
+| P1. Only documented errors | 137,532 | 73,115 | 0 |
+| P1. Calls take effect once, and appends keep their order | 13,444 | 0 | 0 |
+| P1. With one node down, no call fails | 55,134 | 0 | 0 |
+| P1. A refusal takes at most 15 s | 184 | 0 | **3** |
+| P1. Writes resume within 2 s | 35,143 | 0 | **191** |
+| P2. The lag is an upper bound, and `sync` covers the data | 24,135 | 7 | 0 |
+| P2. Protected versions survive the loss of a site | 2,097 | 0 | 0 |
+| P3. Own writes, causal order, write order and atomic content | 47,779 | 20,174 | 0 |
+| P4. Identical trees, in time | 36 | 38 | 0 |
+| P5. Valid trees | 120,926 | 122 | 0 |
+| P6. Suffixes and attributes | 4,070 | 0 | 0 |
+| P7. No lost version | 3,541 | 448 | 0 |
+| P8. A partition delays no local call | 22,782 | 0 | **71** |
+| P9. Linearizability, locks, mappings and SQLite | 66,733 | 926 | 0 |
+| A silent mount delays others briefly | 4,485 | 0 | **29** |
+| Snapshots, clones and tags | 7,808 | 23,618 | 0 |
+| Quotas and `status` | 1,217 | 0 | 0 |
+
+The ten runs had seeds 901 to 903, 2 and 5 to 10, with one to three sites and up to 14,000 offered changes a second for each. Their faults were partitions, killed, paused and wiped nodes,
+killed and paused mounts, power losses, clock steps, slow, hung, failing and full disks, and the loss of a site. Only seeds 9, 10 and 903 and the directed tests
+[slowed the log](bugs/disks/checker-disk-faults-miss-log.md). Seed 1 was a trial, and seeds 3 and 4 ended by errors of the harness.
+
+| Observation | Verdict |
+|---|---|
+| One full node failed calls, in 11 of 11 fillings | [Fixed later](bugs/disks/full-node-fails-calls-at-handover.md) |
+| Deletions failed on full metadata disks with one node down, in 2 of 2 runs | [Fixed later](bugs/disks/refused-calls-use-up-reserve.md) |
+| The same with all nodes up, in 2 of 4 runs | [Fixed later](bugs/disks/deletions-use-up-reserve.md), unless the reserve is already gone |
+| Three writes failed after 16, 18 and 22 s, each after a killed mount and beside two hung disks | Not traced. It fits the documented wait for a delegation |
+| 291 calls missed another time limit. The longest write with a quorum took 6.2 s | **Open,** like `failover_under_load`. The sampled calls had succeeded, with 0 to 1% of the processors idle. No control ran with idle ones |
+| `bench metadata` gave 6,091,388 answers, and three of its runs did not verify | It counts `ENOSPC` as wrong, and all listed problems were that. The list is capped, and those of seed 7 were not all traced |
+| Four runs with disks that took up to 2.5 s only delayed writes | Kept. At 2.5 s, `status` said `UNAVAILABLE` while all calls succeeded |
+
+The random load on open files ran on the same commit:
+
+| Options of `scripts/test-stress open-files` | Result |
+|---|---|
+| `--seconds 1200 --seed 71000 --stacks` | All 277 rounds passed |
+| `--seed 72000 --sites 3 --mounts 2 --round-seconds 6 --faults partition,kill_node,pause_node` | **2 of 125 rounds failed,** by the [partial `writev`](bugs/open-files/other-site-continues-partial-append.md), which is partly open |
+
+Not checked: five sites, backlogs beyond about a million operations, permissions, upgrades, restores, and added sites and nodes.

@@ -288,3 +288,47 @@ A model that had written none of this code read the tests that were changed from
 
 `race_of_a_file_between_equal_barriers_reads_no_ownerships` was written with a filter of file races, and required that filter. The filter let a `chmod` before the merge's commit expose a write, and was removed. The
 test now covers only open directories. A model that wrote neither change read both. The test bounds a cost, so no check of a result was lost, and the same commit adds one for the exposure.
+
+## Tenth review: the last fixes of 0.5.0
+
+A model that had written none of this code read the changes from ac2957fb to d329a5a7, and ran nothing. No test was deleted. These verdicts are model-reviewed.
+
+| Test | As strict? | Was the old test wrong? |
+|---|---|---|
+| The mode `sudden` of `tests/stress/file-data` | **No.** It exempts 352 of 2,201 versions, which is more than the race needs. Any overlapping call of a survivor in the directory counts as ending them, even a `chmod`, a `link`, a skipped call or one on another name. Only a call that can end a version under that name should count. The markers also add two creations to each operation. | Yes: a merge can come between `stat` and the call. That this caused the 4 failures of 26 runs is likely, but not shown. |
+| The directory locks of that load | Yes. Sites still race, and each round already had one thread for each site and directory. | Yes: two writers of one site mix their bytes on a local disk too. |
+| `the_lag_covers_a_write_after_a_clock_is_set_back_and_all_nodes_restart` | **Partly.** The bounds are equal, but are checked once after the heal, and not three times in the partition. There it now requires that the lag is unknown. | No. It is superseded: P2 allows `null`, and the number could be too small. |
+| `check_dependent_change` | Yes. It requires `SiteRefused` for exactly two of the eight restored seeds, and keeps the final assertion. Seeds 3 and 7 still make their change after the restore. | No. The site is now refused earlier. |
+| `a_deleted_version_is_needed_if_its_user_creates_a_file_within_the_window`, now `…_if_any_user_…` | Yes. One row is inverted, and the row outside the window is unchanged. | Yes: that row required the loss of a file whose successor has another owner. |
+| `a_full_site_evicts_the_oldest_versions_only_if_that_makes_room` | Stricter: the same five inputs give indices in place of counts, and a sixth has a kept version. | No. The signature has changed. |
+| The quota bounds of `interrupted_copies.rs` | Stricter: every restoration, and each step of a clone, has a bound. That settles the objection of the eighth review. | It was too weak. |
+| `a_full_site_keeps_a_fallback_whose_backup_is_replaced_below_a_renamed_ancestor`, `slow_disk.c`, `sendfile_outlasts_timeout_in_outage` | Stricter: the first is no longer ignored, the second delays the log too, and the third has a further variant. | The mock missed the log. |
+| `temporary_read_errors_erase_site`, the planted bug `recovery_full_site_spares_nothing`, the unit test in `barriers.rs` | Yes. Only an import guard and signatures have changed. | No. |
+| `adjacent_protocols_run_together`, since 273e06c7 | Yes. Only its docstring has changed. It now runs the real 0.4.0 beside this release. | No. |
+| `restored_shard_ships_effect_without_cause`, since 273e06c7 | Yes. Its two new parameters are off by default, and only the cases of the idle and the ended mount set them. | No. |
+
+### Bugs that were called unfixable
+
+| Case | Verdict, by reading |
+|---|---|
+| `resumed_mount_refuses_fchmod_of_new_owner` | **Agreed,** unless a dead mount may block writers for good, or `default_permissions` goes. The kernel refuses before any request. The error has no effect, and an `fstat` ends it. |
+| `squashed_root_cannot_watch_outside_pid_namespace` | **Not agreed.** No exact answer is possible, but the leak can be closed. `read_required_access` could require read permission of an unidentified caller, as it already requires access to FIFOs and sockets. That caller's `stat` of an unreadable file would then fail, which is a clear error without effect. `access(W_OK)` would stay wrong. It was not tried. |
+| `read_only_file_is_reported_writable` | **Not agreed.** Its entry shows a cost, and no attempt. The fix for snapshots would work for tags and filesets too, and a slow fix counts. Only callers that the mount cannot trace are beyond it. |
+
+### Promises that became weaker
+
+| Page | Change |
+|---|---|
+| filesets.md | The overshoot of an eighth is now for each mount, and of the room of 1 s earlier, not 0.5 s. A restoration can exceed a quota by the size of a hard-linked file, and an interrupted one leaves that excess. |
+| promises.md, P2 | The exception for a successor with another name no longer requires that it took over 30 s. Its condition on the owner is gone, which is stronger. |
+| promises.md, a stopped mount | "Later ones do not wait" is gone. A write on another shard can wait a third of 250 ms longer. |
+| open-files.md | A new leader can wait up to 10 s for a mount with thousands of open files, against the 2 s of P1. A lost lock also fences the stores of unrelated programs of its user and of root. |
+| recovery-points.md | The lag is `null` after a cut-off site has restarted, even with right clocks. A full site evicts less. |
+| runbooks.md | The reserve of a metadata disk can exceed the size of its metadata, and deletions can still fail without it. |
+| snapshots.md | Other users can lose access to a public file of a snapshot. A repeated restoration no longer widens the subdirectories that it has restricted. |
+| known-issues.md | The row for the lost versions of `sudden` was removed on the evidence of the weaker check above. |
+
+The first row and the last stand in for a fix. The others are costs of fixes, or more exact wording.
+
+The review also corrected the manual. The README, the changelog and semantics.md said or implied that a write which races an opening is always restricted.
+The changelog omitted two fixes that need protocol 5, and the loss of core dumps. One known issue was listed twice, and that of the old `fsck` was outdated.

@@ -28,17 +28,16 @@ A program's own handles keep its version, because a local disk would never chang
 
 ## A writer in the middle of its output
 
-A reader failed beside a writer that had written without a lock, as in `job > status`. A plain move [harmed that writer](bugs/open-files/viewer-disturbs-running-writer.md) in three ways.
-Returning the overwritten bytes would break causal order. So the writer is now *displaced*, which must not show in any of its calls:
+A reader gets `ESTALE` beside a writer that has written without a lock, as in `job > status`. Two fixes were built and undone.
 
-| Its call | What happens |
+| Attempt | Result |
 |---|---|
-| Any edit, or `SEEK_END` | The buffer moves back first, even beside a viewer's lock. |
-| `fstat` | The reply has its own size. The mount expires the attributes just before, so the kernel passes them on but does not adopt them. |
-| A write after another process has opened and edited the new version | New handles get another kernel inode, as they did before the move. |
-| A page fault beyond the new size | It sends no request, so an `O_RDWR` writer is never displaced. |
+| Move that writer too | It [lost its bytes](bugs/open-files/viewer-disturbs-running-writer.md) in an `ftruncate` to its `fstat` size, and its mapping raised `SIGBUS`. |
+| *Displace* a sole `O_WRONLY` writer: move it, show it its own size, and move back before its edits and `SEEK_END` | It gave [four wrong results](bugs/open-files/displaced-writer-gets-wrong-answers.md). |
+| Return the overwritten bytes | Not built. It would break causal order. |
 
-With two writers, one could take a lock and edit the new version, and the other could then not move back. So they still make the `read` fail.
+Both handles have one kernel inode. `fstat` and a reopen through `/proc/PID/fd` name only that inode, and any process can inherit either descriptor.
+So while the two have different versions, the mount can only guess which version such a call means. With `ESTALE`, the inode keeps one version.
 
 ## What remains
 

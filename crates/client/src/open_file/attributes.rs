@@ -8,7 +8,7 @@ use pandofs_protocol::Call;
 
 use super::acquisition::Caller;
 use super::buffer::{Activity, Buffer};
-use super::state::{EditKind, HandleEvent, Mover, keeps_set_id_bits};
+use super::state::{EditKind, Mover, keeps_set_id_bits};
 use super::{File, OpenFiles};
 use crate::error::expect_reply;
 use crate::{
@@ -105,9 +105,6 @@ impl Buffer {
     /// Follows the changes that have ended before this call.
     pub async fn update_attributes(self: &Rc<Self>, caller: &Caller, mover: Option<Mover>) -> Result<(), Error> {
         let client = &caller.client;
-        if let Some(Mover::FirstLock(handle)) = mover {
-            self.lock_state().handles.handle_event(handle, HandleEvent::TookFirstLock);
-        }
         self.commit_sibling_edits(client).await?;
         let (inode, change_count) = (self.get_inode(), self.base_change_count.get());
         let current = match client.send_call(client.create_attribute_call(inode, false)).await {

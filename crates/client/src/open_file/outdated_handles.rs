@@ -182,10 +182,8 @@ impl Buffer {
     /// Pages that can be dirty have the bytes of the present base, and an edit can block their write-back.
     fn check_restoration(&self) -> Result<(), Error> {
         self.check_not_fenced()?;
-        let (has_locks, may_have_stores) = (!self.get_locks().get_held_locks().0.is_empty(), self.may_have_stores());
+        let is_in_use = !self.get_locks().get_held_locks().0.is_empty() || self.may_have_stores();
         let state = self.lock_state();
-        // No lock has ever excluded a displaced writer.
-        let is_in_use = has_locks && state.handles.find_displaced_version().is_none() || may_have_stores;
         let unedited_base = (!state.is_dirty()).then(|| state.get_base_version());
         if !is_in_use && state.handles.permit_restoration(unedited_base) {
             Ok(())
@@ -195,7 +193,7 @@ impl Buffer {
     }
 
     /// The former `version`, with the present attributes of the file.
-    pub fn find_former_file(&self, version: VersionId) -> Option<OpenFile> {
+    fn find_former_file(&self, version: VersionId) -> Option<OpenFile> {
         let bases = self.former_bases.borrow();
         let file = &bases.iter().find(|base| base.file.content.version == version)?.file;
         let Attributes { size, allocated_bytes, mtime, .. } = file.attributes;

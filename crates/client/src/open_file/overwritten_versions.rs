@@ -1,12 +1,11 @@
 //! Reads of a version that has been overwritten, while a writer or a running program keeps the buffer on it.
 //!
 //! A read-only handle never reads such a version. It moves the buffer, if the other handles can keep their bytes without
-//! the page cache, and fails otherwise. A writer in the middle of its output is then *displaced*: it still sees its own
-//! version, and moves the buffer back when it needs that. See `journal/readers-beside-writers.md`.
+//! the page cache, and fails otherwise. See `journal/readers-beside-writers.md`.
 
 use super::File;
 use super::state::{HandleEvent, Mover};
-use crate::{AccessMask, Attributes, Error};
+use crate::{AccessMask, Error};
 
 impl File {
     /// Whether the version of this handle has been overwritten, as of the last call for the attributes. Sends nothing.
@@ -29,21 +28,6 @@ impl File {
             Box::pin(self.buffer.update_attributes(&self.get_caller(), Some(Mover::ReadOnlyHandle))).await?;
         }
         if self.has_overwritten_version() && !may_move() { Err(Error::OtherVersionInUse) } else { Ok(()) }
-    }
-
-    /// What the displaced writer of the buffer sees, if there is one.
-    pub fn find_displaced_attributes(&self) -> Option<Attributes> {
-        let version = self.buffer.lock_state().handles.find_displaced_version()?;
-        Some(self.buffer.find_former_file(version)?.attributes)
-    }
-
-    /// Call before the kernel uses its size of the file for this handle. It has effect only for a displaced writer.
-    pub async fn restore_displaced_version(&self) -> Result<(), Error> {
-        let find_version = || self.buffer.lock_state().handles.find_displaced_version().filter(|_| self.is_writable());
-        while let Some(version) = find_version() {
-            Box::pin(self.buffer.restore_version(&self.get_caller(), version)).await?;
-        }
-        Ok(())
     }
 
     /// Lets this handle read the version of the buffer's other handles, even if it has been overwritten.

@@ -2,7 +2,6 @@
 
 use std::time::Duration;
 
-use pandofs_client::open_file::PageCache;
 use pandofs_client::{AttributeChanges, Attributes, Inode, OpenOptions, ThreadId};
 
 use crate::state::UNKNOWN_THREAD;
@@ -29,7 +28,6 @@ impl Vfs {
         }
         if let Some(reader) = handle.and_then(|id| self.get_handle(id).ok()) {
             reader.may_truncate.set(false);
-            reader.file.restore_displaced_version().await?;
             reader.file.prepare_cached_read(ThreadId(thread)).await;
             if !reader.id.is_direct() {
                 let attributes = node.start_read(&reader.file, thread).await?;
@@ -41,25 +39,18 @@ impl Vfs {
             }
         }
         let attributes = node.prepare_attribute_reply(file).await?;
-        if handle.is_some() || !file.is_overwritten() && file.find_displaced_attributes().is_none() {
-            return Ok(Some(attributes));
+        // `tail -f` reads only after `fstat` has shown a change.
+        if handle.is_none()
+            && file.is_overwritten()
+            && let Some(reader) = node.find_handle(|other| other.owner.get() == Some(thread))
+            && reader.file.has_overwritten_version()
+            && node.find_handle(|other| other.owner.get() == Some(thread) && other.id.is_writable()).is_none()
+        {
+            // The call can also be for another handle, so only the next `read` reports an error.
+            let _ = reader.file.leave_overwritten_version().await;
+            return node.prepare_attribute_reply(file).await.map(Some);
         }
-        let is_own = |other: &Handle| other.owner.get() == Some(thread);
-        let is_writer = node.find_handle(|other| is_own(other) && other.id.is_writable()).is_some();
-        match node.find_handle(is_own).filter(|_| !is_writer) {
-            // `tail -f` reads only after `fstat` has shown a change.
-            Some(reader) if reader.file.has_overwritten_version() => {
-                // The call can also be for another handle, so only the next `read` reports an error.
-                let _ = reader.file.leave_overwritten_version().await;
-                node.prepare_attribute_reply(file).await.map(Some)
-            }
-            // The kernel passes these on to the caller, but does not adopt them.
-            None if let Some(displaced) = file.find_displaced_attributes() => {
-                node.expire_attributes();
-                Ok(Some(displaced))
-            }
-            _ => Ok(Some(attributes)),
-        }
+        Ok(Some(attributes))
     }
 
     /// The attributes for a request on a control descriptor, which must not wait.

@@ -59,8 +59,6 @@ pub(crate) enum HandleEvent {
     /// The application has got bytes, or has used the size in a call on the handle.
     Used,
     ReadUnderLock,
-    /// It would have moved the buffer, if no reader had.
-    TookFirstLock,
     /// Until `EndedOpeningEdit`, the handle counts as opened on the base, even after a move.
     StartedOpeningEdit,
     EndedOpeningEdit,
@@ -89,8 +87,6 @@ struct FormerView {
     unread_size: Option<u64>,
     /// Whether the handle still reads this version, unless it has a lock.
     is_readable: bool,
-    /// Whether a reader has moved the handle although its output can be unfinished. Each of its calls then uses this version.
-    is_displaced: bool,
 }
 
 #[derive(Debug)]
@@ -101,7 +97,7 @@ struct Handle {
     is_append_only: bool,
     uses_pages: bool,
     is_opening: bool,
-    /// It had no lock at its last edit. Its output can be unfinished, so another handle can only displace it.
+    /// It had no lock at its last edit. Its output can be unfinished, so no other handle moves the buffer.
     is_last_edit_unlocked: bool,
     /// Its last `close` has returned an error to the program, and no edit has followed.
     has_failed_close: bool,
@@ -176,7 +172,6 @@ impl Handles {
                 (handle.is_opening, handle.unread_size, handle.former) = (true, None, None)
             }
             HandleEvent::EndedOpeningEdit => handle.is_opening = false,
-            HandleEvent::TookFirstLock => handle.former.iter_mut().for_each(|view| view.is_displaced = false),
             HandleEvent::Used => handle.former = None,
             HandleEvent::ReadUnderLock => (handle.unread_size, handle.former) = (None, None),
             HandleEvent::Edited { has_lock } => {
@@ -196,7 +191,6 @@ impl Handles {
                 base: source,
                 unread_size: handle.unread_size,
                 is_readable: false,
-                is_displaced: false,
             });
             (handle.unread_size, handle.former) = match Some(view.base.version) == restored {
                 true => (view.unread_size, None),
@@ -209,16 +203,7 @@ impl Handles {
 
     /// Call after the move of a [`Mover::ReadOnlyHandle`].
     pub fn keep_former_versions_readable(&mut self) {
-        for handle in self.handles.values_mut() {
-            if let Some(view) = &mut handle.former {
-                (view.is_readable, view.is_displaced) = (true, handle.is_last_edit_unlocked);
-            }
-        }
-    }
-
-    /// The former version of the displaced writer, of which there is at most one.
-    pub fn find_displaced_version(&self) -> Option<VersionId> {
-        self.handles.values().find_map(|handle| Some(handle.former.filter(|view| view.is_displaced)?.base.version))
+        self.handles.values_mut().filter_map(|handle| handle.former.as_mut()).for_each(|view| view.is_readable = true);
     }
 
     /// The former version that the handle `id` reads while it has no lock.
@@ -259,20 +244,13 @@ impl Handles {
             _ if handle.access == AccessMask::EXECUTE => false,
             _ if !handle.is_writable() || handle.is_append_only => true,
             Mover::Reader => false,
-            // A displaced writer must be unable to use the kernel's size without a request, and to disturb another writer.
-            Mover::ReadOnlyHandle => {
-                let can_be_displaced = || handle.access == AccessMask::WRITE && self.count_writers() == 1;
-                !handle.uses_pages && (!handle.is_last_edit_unlocked || can_be_displaced())
-            }
+            Mover::ReadOnlyHandle => !handle.is_last_edit_unlocked && !handle.uses_pages,
             Mover::FirstLock(locker) => id == locker || !handle.is_last_edit_unlocked,
         })
     }
 
     /// See [`File::start_edit`](crate::File::start_edit) for `replaced`. `size` is that of the file.
     pub fn check_edit(&self, id: HandleId, replaced: &Range<u64>, size: u64, has_lock: bool) -> EditVerdict {
-        if let Some(former) = self.handles.get(&id).and_then(|handle| handle.former).filter(|view| view.is_displaced) {
-            return EditVerdict::RestoreVersion(former.base.version);
-        }
         let Some(handle) = self.handles.get(&id).filter(|_| *replaced != APPEND) else { return EditVerdict::Supersede };
         // `fstat` names no handle, so only the offset shows that the application knows the new size.
         let knows_size = |former: &FormerView| size > 0 && replaced.start == size && size != former.base.size;
@@ -447,24 +425,6 @@ mod tests {
         handles.record_move(create_version(2, 10), create_version(3, 10), None);
         let verdicts = [1, 2].map(|id| handles.check_edit(id, &(0..u64::MAX), 10, false));
         assert_eq!(verdicts, [EditVerdict::Supersede, EditVerdict::RestoreVersion(former.version)]);
-    }
-
-    #[test]
-    fn a_reader_displaces_only_a_sole_write_only_handle() {
-        let (mut handles, former) = (Handles::default(), create_version(1, 4));
-        handles.insert_handle(1, AccessMask::WRITE, 0);
-        handles.handle_event(1, HandleEvent::Edited { has_lock: false });
-        handles.insert_handle(2, AccessMask::WRITE, 0);
-        assert!(!handles.permit_move(Mover::ReadOnlyHandle));
-        handles.remove_handle(2);
-        assert!(handles.permit_move(Mover::ReadOnlyHandle));
-        handles.record_move(former, create_version(2, 10), None);
-        handles.keep_former_versions_readable();
-        for (replaced, has_lock) in [(APPEND, false), (10..11, false), (0..1, true)] {
-            assert_eq!(handles.check_edit(1, &replaced, 10, has_lock), EditVerdict::RestoreVersion(former.version));
-        }
-        handles.handle_event(1, HandleEvent::TookFirstLock);
-        assert_eq!(handles.check_edit(1, &(0..1), 10, true), EditVerdict::KeepBase);
     }
 
     #[test]

@@ -155,8 +155,7 @@ impl FileState {
 
     /// Whether a new handle may share the buffer. A commit makes its version the visible one.
     pub fn can_become_visible(&self) -> bool {
-        let stays_visible = || !self.is_diverged() && self.handles.find_displaced_version().is_none();
-        self.is_savable() || stays_visible() && self.check_not_fenced().is_ok()
+        self.is_savable() || !self.is_diverged() && self.check_not_fenced().is_ok()
     }
 
     /// A private file has no other users, and so needs no grant.

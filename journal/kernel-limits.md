@@ -98,11 +98,21 @@ Only a reply changes that owner, and a stopped mount sends none. So the `chown` 
 
 Case: `append_offset_misses_unsaved_append`. The kernel reads its own size before it sends the request, and sets the offset to that size plus the count of the reply.
 The count cannot exceed the length, and `lseek(SEEK_CUR)` sends no request. So two appends that overlap on two mounts always get offsets from the same size, and one is wrong.
-The attempts are by reasoning, and none was built.
+So no fix in the mount is complete. None of these was built.
 
 | Attempt | Result |
 |---|---|
 | Make the kernel repeat the call | It refuses `ERESTARTSYS` in a reply. `EINTR` or a count of 0 would fail most programs that share a log. |
 | Correct the offset through `pidfd_getfd` | The kernel stores it after the reply, and the program's next call can come first. |
-| Commit each append while another mount can append | It would fix appends that do not overlap, as in the case. The holder does not know of such a mount, so it needs a new recall at each `open` with `O_APPEND`, and a way to end that mode. Each append to a shared log would cost a commit. **This is left to try.** |
+| Commit each append while another mount can append | It would fix the case, but harm appends that overlap, as measured below. The holder does not know of such a mount, so it needs a new recall at each `open` with `O_APPEND`, and a way to end that mode. |
 | Commit each append after a handover | A third mount that gets a free delegation still misses the first one's handle. |
+
+`O_DSYNC` commits each append, so it shows what that mode would do. Two mounts appended 200 records each, in three runs of a debug build on a busy machine.
+A local directory had no wrong offset.
+
+| Appends | Wrong offsets of 400 | With `O_DSYNC` | Time | With `O_DSYNC` |
+|---|---|---|---|---|
+| In turns, as in the case | 399 | 0 | 1.4 to 2.0 s | 1.9 to 2.2 s |
+| Both at once | 1 to 11 | 392 to 396 | 0.015 to 0.05 s | 1.7 to 2.3 s |
+
+The mounts then alternate, and nearly every append starts before the other's commit. That mode would pass the case, and give a busy log more wrong offsets.

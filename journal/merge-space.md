@@ -18,16 +18,19 @@ A deletion frees nothing until its family is merged, and a merge deletes its inp
 - **The reserve** covers the largest family with its history files, 1/16 of it for summaries, 1/16 of all families for tombstones, and half of the former reserve. The loops of a node share one `SpaceLedger`.
 - **Garbage is merged early**, at 1/8 and not at 1/2, while less than 1.5 times the tables' part of that is available.
 - **A merge claims its space.** If its inputs are large for what is left, a dry run measures the output first. A merge that does not fit writes nothing, and the newer runs are still merged.
+  One that frees under 1/16 of its input gets only a quarter of the space.
 - **New log entries wait** while they would take the claim of a running merge. That also holds for followers and for changes from other sites.
 
 The first version failed its test with 12 shards. Merges share a commit, so the second did not fit beside the first, and was not tried again after that had freed its inputs.
+The second failed the case in one run on a saturated machine: one disk had 2 MiB left for 10 s, and an `rm` timed out. In another run, merges that freed nothing took up to half of the space, hence their limit.
+That this caused the timeout is a guess. Two runs of the final version passed side by side.
 
 ## Cost
 
 - Writes get `ENOSPC` earlier. By the formula, the reserve is about 15% of the metadata with 12 equal shards on a node, and 112% with one, if one family has nearly all bytes.
   With one shard, 1,500 MiB took 11,400 files with an attribute of 30 KB, and 833 MiB stayed free. Deleting 70% of them then made room within 13 s (one run).
 - Near the reserve, a merge can rewrite 7 bytes for each that it frees, reads its inputs twice, and has normal priority. One that does not fit repeats its dry run after each checkpoint.
-- Calls can time out while they wait for a long merge. That was not seen.
+- Calls can time out while they wait for a long merge. A full leader does not hand over to a follower that is less full.
 
 ## What remains
 

@@ -10,6 +10,10 @@ use crate::lsm::family::{Family, KeyFamily};
 
 /// A merge leaves a quarter of the unclaimed space to the log and the checkpoints, up to this much.
 const MAX_MARGIN_BYTES: u64 = 64 << 20;
+/// A merge that frees less than one part in this many of its input can wait.
+const MIN_GAIN_DIVISOR: u64 = 16;
+/// Such a merge gets only one part in this many of the space for merges, so that it does not make new entries wait.
+const OPTIONAL_MERGE_DIVISOR: u64 = 4;
 /// The summary of a run is at most about one part in this many of its blocks.
 const SUMMARY_DIVISOR: u64 = 16;
 /// While space is short, deletions add at most about one part in this many to a family before it is merged.
@@ -77,7 +81,9 @@ impl SpaceLedger {
             unclaimed_bytes - (unclaimed_bytes / 4).min(MAX_MARGIN_BYTES)
         };
         let limit = compute_limit(directory.get_available_bytes(), &lock(&self.claims));
-        let byte_count = if input_bytes <= limit / 2 { input_bytes } else { measure_output(limit)? };
+        let optional_limit = limit / OPTIONAL_MERGE_DIVISOR;
+        let limit = limit.min(optional_limit.max(input_bytes - input_bytes / MIN_GAIN_DIVISOR));
+        let byte_count = if input_bytes <= optional_limit { input_bytes } else { measure_output(limit)? };
         let (available_bytes, mut claims) = (directory.get_available_bytes(), lock(&self.claims));
         if byte_count > limit.min(compute_limit(available_bytes, &claims)) {
             return Ok(None);

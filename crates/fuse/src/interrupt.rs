@@ -47,6 +47,11 @@ impl Interrupts {
     pub fn remove_request(&self, id: u64) {
         self.0.borrow_mut().remove(&id);
     }
+
+    /// For the end of the connection, after which no caller can use a lock that it was waiting for.
+    pub fn remove_all_requests(&self) {
+        self.0.borrow_mut().clear();
+    }
 }
 
 /// Returns `None` if `interruption` completes before `work`.

@@ -179,6 +179,17 @@ impl Vfs {
         Ok(result?)
     }
 
+    /// Call once the connection has ended. After an abort, the kernel has sent no release for the handles that were open.
+    pub async fn release_all_files(&self) {
+        let release = async |handle: Rc<Handle>| {
+            if !handle.is_released.get() {
+                // After an error the edits are kept.
+                let _ = self.release_file(handle.id).await;
+            }
+        };
+        join_all(self.list_handles().into_iter().map(release)).await;
+    }
+
     /// Saves the edits of the open files, and releases their locks and delegations. Requests are still served meanwhile.
     pub async fn sync_open_files(&self) -> Result<(), pandofs_client::Error> {
         let (saved, handles) = (self.mount.client.commit_all().await, self.list_handles());

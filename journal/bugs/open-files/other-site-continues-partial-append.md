@@ -10,5 +10,5 @@ Found by a model tester, in a load with partitions and node faults, and later wi
   Beside a loop of `mkdir`, 10 of 100 logs had a split record before, and none in two runs after.
 - **Cost.** One `lseek` of the mount for each such file. A creation waits up to 2 s for a long append. The rename of a log with unsaved appends takes 20 ms longer.
 - **What remains.** The caller of the commit can have that lock itself, as in `mv log log.1` or `fsync`. So a change that can lock files waits for only 20 ms, and a save of the
-  file itself does not wait. No commit waits for over 2 s, because one stalled append would block the mount. A file that can be mapped is skipped: a paused write can keep a page locked that the commit needs.
+  file itself does not wait, nor does the [recall of another file](recalls-deadlock-on-appends.md). No commit waits for over 2 s, because one stalled append would block the mount. A file that can be mapped is skipped: a paused write can keep a page locked that the commit needs.
 - **Test.** `tests/cases/write_order_commits_partial_append.py`. `tests/cases/other_site_continues_partial_append.py` is expected to fail.

@@ -121,7 +121,7 @@ impl Drop for File {
 impl Buffer {
     pub async fn save_edits(self: &Rc<Self>, client: &Client, collects_stores: bool) -> Result<(), Error> {
         // The caller can have the inode lock, so nobody may wait for that.
-        self.appender.take();
+        self.clear_appender();
         if self.lock_state().get_linkage() == Linkage::Private {
             // A merge can have given the file a name again.
             Box::pin(self.check_location(client)).await?;

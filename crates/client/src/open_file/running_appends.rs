@@ -2,8 +2,11 @@
 //!
 //! The kernel sends a long call in several requests, and only its inode lock shows that the last one has arrived.
 
+use std::pin::pin;
 use std::rc::Rc;
 use std::time::Duration;
+
+use futures_util::future::select;
 
 use super::buffer::{Activity, ActivityGuard, Buffer};
 use crate::ThreadId;
@@ -17,8 +20,18 @@ impl Buffer {
 
     /// Waits for the end of that call, for at most `timeout`. No further one starts while the result lives.
     pub async fn pause_after_append(self: &Rc<Self>, timeout: Duration) -> ActivityGuard {
-        let _inode_locks = self.client.get_runtime().run_with_timeout(timeout, self.lock_inodes()).await;
-        self.appender.take();
+        // After either event, the inode lock can belong to a later call, which can be waiting for the caller.
+        let is_obsolete = pin!(self.wait_until(|| self.appender.get().is_none() || !self.is_savable()));
+        let locks = pin!(self.lock_inodes());
+        let _inode_locks = self.client.get_runtime().run_with_timeout(timeout, select(is_obsolete, locks)).await;
+        self.clear_appender();
         self.start_activity(Activity::Pause)
+    }
+
+    /// Ends all waits in [`Self::pause_after_append`].
+    pub fn clear_appender(&self) {
+        if self.appender.take().is_some() {
+            self.notify_waiters();
+        }
     }
 }

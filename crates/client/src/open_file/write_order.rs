@@ -294,10 +294,10 @@ impl Client {
                 barrier.get_target().is_none_or(|target| target.id != buffer.id)
                     && buffer.get_first_write_delay(Some(self.thread)).is_some()
             };
-            // A recall has taken the inode lock of its file itself.
+            // A recall holds an inode lock and suspends its file, so an append can be waiting for it.
             let has_running_append = |buffer: &&Rc<Buffer>| {
                 barrier.collects_stores
-                    && !matches!(&barrier.goal, Goal::Recall(target, _) if target.id == buffer.id)
+                    && !matches!(barrier.goal, Goal::Recall(..))
                     && buffer.may_have_running_append(self.thread)
                     && paused_appends.iter().all(|(id, _)| *id != buffer.id)
             };

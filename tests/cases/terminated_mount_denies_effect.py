@@ -9,7 +9,14 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-from common import Cluster, Result, run_case
+from common import Cluster, Result, run_case, wait_until
+
+
+def is_stopped(pid: int) -> bool:
+    try:
+        return all("State:\tT" in path.read_text() for path in Path(f"/proc/{pid}/task").glob("*/status"))
+    except (FileNotFoundError, ProcessLookupError):
+        return False
 
 
 def check_error(work_directory: Path) -> Result:
@@ -22,6 +29,8 @@ def check_error(work_directory: Path) -> Result:
         os.mkdir(str(name), dir_fd=descriptor)
     for pid in node_pids:
         os.kill(pid, signal.SIGSTOP)
+    # A node can answer until each of its threads has stopped.
+    assert wait_until(lambda: all(map(is_stopped, node_pids)), 20)
     with ThreadPoolExecutor() as executor:
         call = executor.submit(os.mkdir, "last", dir_fd=descriptor)
         time.sleep(0.5)

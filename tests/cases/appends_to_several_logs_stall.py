@@ -4,6 +4,7 @@ Right outcome: no append fails or takes 1.5 s."""
 
 import os
 import time
+from itertools import chain
 from pathlib import Path
 
 from common import IS_CONTROL, PROCESS_CONTEXT, Cluster, Result, run_case
@@ -30,7 +31,7 @@ def check_appends(work_directory: Path) -> Result:
     paths = [cluster.get_mount("austin", index) / f"log-{number}" for number in range(LOG_COUNT) for index in range(2)]
     for path in paths:
         PROCESS_CONTEXT.Process(target=append_records, args=(path,)).start()
-    latencies, errors = (sum(lists, []) for lists in zip(*(results.get(timeout=100) for _ in paths)))
+    latencies, errors = (list(chain(*lists)) for lists in zip(*(results.get(timeout=100) for _ in paths)))
     slow_count = sum(latency >= MAX_LATENCY_SECONDS for latency in latencies)
     return Result(not errors and not slow_count, f"{len(latencies)} appends, {slow_count=}, the longest of {max(latencies):.1f} s, {len(errors)} errors {set(errors)}")
 

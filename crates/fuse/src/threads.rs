@@ -1,5 +1,7 @@
 //! What the kernel tells about the threads that call the mount.
 
+use std::fs::{read, read_dir};
+use std::io::{self, ErrorKind};
 use std::path::Path;
 use std::time::Duration;
 
@@ -69,10 +71,46 @@ pub(crate) fn list_child_sessions(thread_id: u32) -> Vec<u32> {
 
 /// The inode numbers of the shared mappings of a thread, on any file system. It waits for the lock of that address space.
 pub(crate) fn list_mapped_inodes(thread_id: u32) -> Vec<u64> {
+    parse_mapped_inodes(&read_process_file(&thread_id.to_string(), "maps"))
+}
+
+fn parse_mapped_inodes(maps: &str) -> Vec<u64> {
     let parse_line = |line: &str| {
         let mut fields = line.split_ascii_whitespace();
         fields.nth(1).filter(|permissions| permissions.ends_with('s'))?;
         fields.nth(2)?.parse().ok()
     };
-    read_process_file(&thread_id.to_string(), "maps").lines().filter_map(parse_line).collect()
+    maps.lines().filter_map(parse_line).collect()
+}
+
+/// The inode numbers of the files that the processes of `sessions`, and their descendants, map or have open, on any file system.
+/// `None` if the mount may not trace one of them.
+pub(crate) fn list_session_inodes(sessions: &[u32]) -> Option<Vec<u64>> {
+    let is_member = |&id: &u32| {
+        find_session_id(id).into_iter().chain(list_ancestor_sessions(id)).any(|session| sessions.contains(&session))
+    };
+    let process_ids = read_dir("/proc").ok()?.filter_map(|entry| entry.ok()?.file_name().to_str()?.parse().ok());
+    let mut numbers = Vec::new();
+    for process_id in process_ids.filter(is_member) {
+        match list_process_inodes(process_id) {
+            Ok(process_numbers) => numbers.extend(process_numbers),
+            Err(_) if find_session_id(process_id).is_none() || is_exiting(process_id) => {}
+            Err(_) => return None,
+        }
+    }
+    Some(numbers)
+}
+
+/// Fails before Linux 5.14, whose `fdinfo` lacks the inode number. A `stat` of the descriptor would call this mount.
+fn list_process_inodes(process_id: u32) -> io::Result<Vec<u64>> {
+    let mut numbers = parse_mapped_inodes(&String::from_utf8_lossy(&read(format!("/proc/{process_id}/maps"))?));
+    for entry in read_dir(format!("/proc/{process_id}/fdinfo"))? {
+        let text = match read(entry?.path()) {
+            Err(error) if error.kind() == ErrorKind::NotFound => continue,
+            result => String::from_utf8_lossy(&result?).into_owned(),
+        };
+        let number = list_fields(&text, "ino:").next().and_then(|field| field.parse::<u64>().ok());
+        numbers.push(number.ok_or(ErrorKind::Unsupported)?);
+    }
+    Ok(numbers)
 }

@@ -14,6 +14,10 @@ pub(super) type Jobs = BTreeSet<Job>;
 /// Returns the inode numbers of the shared mappings of a thread. It can block.
 pub type MappingLookup = fn(ThreadId) -> Vec<u64>;
 
+/// Returns the inode numbers of the files that the processes of some sessions, and their descendants, map or have open.
+/// `None` if that is unknown. It can block.
+pub type SessionFileLookup = fn(&[u32]) -> Option<Vec<u64>>;
+
 /// Returns the sessions of the ancestors of a thread.
 pub type AncestorLookup = Box<dyn Fn(ThreadId) -> Vec<u32>>;
 
@@ -58,6 +62,11 @@ impl Client {
     /// Lets the release of a lock find the mappings that its thread has inherited. Call it before any open.
     pub fn set_mapping_lookup(&self, list_mapped_inodes: MappingLookup) {
         self.shared.open_files.list_mapped_inodes.set(Some(list_mapped_inodes));
+    }
+
+    /// Lets the loss of a lock spare the mappings of other jobs. Call it before any open.
+    pub fn set_session_file_lookup(&self, list_session_inodes: SessionFileLookup) {
+        self.shared.open_files.list_session_inodes.set(Some(list_session_inodes));
     }
 
     /// Attributes the unsaved stores up to the edit `last_number` to the job of this client, if its thread maps their file.

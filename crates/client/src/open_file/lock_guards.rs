@@ -4,24 +4,29 @@
 //! while it knows that all locks of the job are held. Once one is lost, the job's unsaved edits become conflict copies, and
 //! its changes fail until the handle of that lock is released. See `journal/lost-locks.md`.
 
+use std::cell::LazyCell;
 use std::future::poll_fn;
 use std::pin::pin;
 use std::rc::{Rc, Weak};
 use std::task::Poll;
 use std::time::Duration;
 
-use pandofs_protocol::{AccessLevel, AccessMask, Acquire, Acquisition, Call, Reply};
+use futures_util::{StreamExt, TryStreamExt, stream};
+use pandofs_protocol::{AccessLevel, AccessMask, Acquire, Acquisition, Call, Reply, ShardMap};
 
 use super::OpenFiles;
 use super::acquisition::Caller;
 use super::buffer::{Activity, Buffer};
 use super::jobs::Jobs;
 use super::lock_table::LockGroup;
-use super::node_clock::NodeClock;
+use super::node_clock::CallLease;
 use super::state::{AccessEvent, HandleId, Job, TRUSTED_LEASE};
 use crate::error::expect_reply;
 use crate::rpc::connection::{ATTEMPT_TIMEOUT, PendingCall};
 use crate::{Client, Error, NamespaceError};
+
+/// For one guarded call.
+const MAX_CONCURRENT_RENEWALS: usize = 32;
 
 /// A handle through which locks were taken.
 pub(super) struct LockingHandle {
@@ -40,25 +45,29 @@ impl OpenFiles {
 
     /// The locks of `handles` have ended without a release.
     pub(super) fn record_lost_locks(&self, handles: impl IntoIterator<Item = HandleId>) {
-        let mut jobs = Jobs::new();
+        let (mut jobs, buffers) = (Jobs::new(), LazyCell::new(|| self.list_all_buffers()));
         for id in handles {
             let Some(mut handle) = self.locking_handles.borrow_mut().remove(&id) else { continue };
+            if let Some(buffer) = buffers.first() {
+                buffer.client.guard_inherited_mappings(handle.jobs.clone());
+            }
+            // A process can have unmapped a file since its stores, so all unsaved stores of the lock's user are rejected.
+            // That user is the highest `Mapper`.
+            jobs.extend(handle.jobs.last());
+            handle.jobs.retain(Job::is_caller);
             jobs.extend(&handle.jobs);
-            // The present mappings are marked below. Later ones stay usable.
-            handle.jobs.retain(|job| !matches!(job, Job::Mapper(_)));
             if !handle.is_released && self.lost_locks.borrow_mut().insert(id, handle.jobs).is_none() {
                 // The writes of other threads would bypass `Client::check_job`.
                 self.counter.pause_other_threads();
             }
         }
         if !jobs.is_empty() {
-            self.list_all_buffers().iter().for_each(|buffer| buffer.mark_unguarded_edits(&jobs));
+            buffers.iter().for_each(|buffer| buffer.mark_unguarded_edits(&jobs));
         }
     }
 
     /// The clock of this host can have stopped, so all leases of locks need a confirmation.
-    fn correct_node_clock(&self, clock: NodeClock) {
-        self.node_clock.set(clock);
+    fn void_lock_leases(&self) {
         for buffer in self.list_all_buffers() {
             buffer.get_locks().registration_end.take();
             if buffer.has_granted_locks() {
@@ -117,26 +126,27 @@ impl<'a> LockGuard<'a> {
         }
     }
 
-    /// The locked file whose lease ends first, and that monotonic time.
-    fn find_first_lease(&self) -> Option<(Rc<Buffer>, Duration)> {
-        self.jobs.first()?;
+    fn list_locked_buffers(&self) -> Vec<Rc<Buffer>> {
         let mut buffers = Vec::new();
+        if self.jobs.is_empty() {
+            return buffers;
+        }
         self.client.shared.open_files.locking_handles.borrow_mut().retain(|&id, handle| {
             let buffer = handle.buffer.upgrade().filter(|buffer| buffer.get_locks().has_handle_locks(id));
             buffers.extend(buffer.clone().filter(|_| !handle.jobs.is_disjoint(&self.jobs)));
             buffer.is_some()
         });
         buffers.retain(|buffer| !self.members.iter().any(|other| Rc::ptr_eq(&other.get_locks(), &buffer.get_locks())));
-        let leases = buffers.into_iter().map(|buffer| (buffer.get_locks().get_lease_end(), buffer));
-        leases.min_by_key(|&(end, _)| end).map(|(end, buffer)| (buffer, end))
+        buffers
     }
 
     /// The monotonic time until which the call may be sent.
     fn get_lease_end(&self) -> Duration {
-        match self.check_not_lost() {
-            Ok(()) => self.find_first_lease().map_or(Duration::MAX, |(_, end)| end),
-            Err(_) => Duration::ZERO,
+        if self.check_not_lost().is_err() || self.client.shared.open_files.has_unresolved_loss(&self.jobs) {
+            return Duration::ZERO;
         }
+        let ends = self.list_locked_buffers().into_iter().map(|buffer| buffer.get_locks().get_lease_end());
+        ends.min().unwrap_or(Duration::MAX)
     }
 
     pub(super) fn is_confirmed(&self) -> bool {
@@ -148,14 +158,28 @@ impl<'a> LockGuard<'a> {
         self.confirm_before(self.get_time() + self.client.get_call_timeout()).await
     }
 
+    /// Makes one round of renewals after `deadline`, because this process can have been paused.
     async fn confirm_before(&self, deadline: Duration) -> Result<(), Error> {
+        let (table, mut is_late) = (&self.client.shared.open_files, false);
+        let has_expired = |buffer: &Rc<Buffer>| buffer.get_locks().get_lease_end() <= self.get_time();
         loop {
+            while table.has_unresolved_loss(&self.jobs) {
+                table.commits_changed.notified().await;
+            }
             self.check_not_lost()?;
-            let Some((buffer, _)) = self.find_first_lease().filter(|&(_, end)| end <= self.get_time()) else {
-                return Ok(());
+            let buffers = Vec::from_iter(self.list_locked_buffers().into_iter().filter(has_expired));
+            let Some(first) = buffers.first() else { return Ok(()) };
+            if is_late {
+                let shards = ShardMap::new(&self.client.shared.connection.router.layout);
+                return Err(Error::Unavailable { shard: shards.get_home_shard(first.get_inode()) });
+            }
+            is_late = self.get_time() >= deadline;
+            let renew = |buffer: Rc<Buffer>| async move {
+                self.check_not_lost()?;
+                buffer.confirm_locks(deadline.saturating_sub(self.get_time()).max(ATTEMPT_TIMEOUT)).await
             };
-            let timeout = deadline.saturating_sub(self.get_time()).max(ATTEMPT_TIMEOUT);
-            Box::pin(buffer.confirm_locks(timeout)).await?;
+            let buffers = stream::iter(buffers.into_iter().filter(has_expired)).map(Ok);
+            Box::pin(buffers.try_for_each_concurrent(MAX_CONCURRENT_RENEWALS, renew)).await?;
         }
     }
 
@@ -165,25 +189,24 @@ impl<'a> LockGuard<'a> {
         let max_timeout = call.max_timeout;
         let deadline = self.get_time() + self.client.get_call_timeout().min(max_timeout);
         let result = loop {
-            // Another call can correct the clock, which ends this lease too.
-            let (mut lease_end, node_clock) = (self.get_lease_end(), table.node_clock.get());
-            call.validity = (lease_end < Duration::MAX).then(Rc::default);
-            let validity = call.validity.clone();
+            let lease = Rc::new(CallLease::new(table.node_clocks.borrow().clone(), self.get_lease_end()));
+            call.lease = (lease.end.get() < Duration::MAX).then(|| lease.clone());
             let attempts = async {
                 let mut send = pin!(connection.send_call(call));
                 poll_fn(|context| {
                     let now = self.get_time();
-                    if now >= lease_end {
-                        lease_end = self.get_lease_end();
+                    if now >= lease.end.get() {
+                        lease.end.set(self.get_lease_end());
                     }
-                    validity.iter().for_each(|validity| validity.set(node_clock.create_validity(now, lease_end)));
-                    if now < lease_end { send.as_mut().poll(context).map(Some) } else { Poll::Ready(None) }
+                    if now < lease.end.get() { send.as_mut().poll(context).map(Some) } else { Poll::Ready(None) }
                 })
                 .await
             };
             match attempts.await {
                 Some(Err(Error::Namespace(NamespaceError::OutsideValidity { node_time }))) => {
-                    table.correct_node_clock(NodeClock::new(node_time, self.get_time()));
+                    if table.node_clocks.borrow_mut().correct_estimate(&lease, node_time, self.get_time()) {
+                        table.void_lock_leases();
+                    }
                     if self.get_time() >= deadline {
                         break Err(call.create_timeout_error(connection.select_shard(call)));
                     }
@@ -199,7 +222,7 @@ impl<'a> LockGuard<'a> {
                 Err(error) => break Err(error),
             }
         };
-        (call.max_timeout, call.validity) = (max_timeout, None);
+        (call.max_timeout, call.lease) = (max_timeout, None);
         result
     }
 }
@@ -294,9 +317,9 @@ impl Buffer {
     }
 
     /// `jobs` have lost a lock, which can have guarded their edits of this file.
-    fn mark_unguarded_edits(self: &Rc<Self>, jobs: &Jobs) {
+    pub(super) fn mark_unguarded_edits(self: &Rc<Self>, jobs: &Jobs) {
         self.lock_state().mark_unguarded_edits(jobs);
-        let is_mapped = self.lock_state().handles.add_unguarded_mappers(jobs);
+        let is_mapped = !self.lock_state().handles.list_mapping_jobs().is_disjoint(jobs);
         if is_mapped && self.may_have_stores() {
             let (buffer, activity) = (self.clone(), self.start_activity(Activity::UnguardedStores));
             self.client.get_runtime().spawn(async move {

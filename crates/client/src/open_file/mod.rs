@@ -33,6 +33,7 @@ mod lock_set;
 mod lock_table;
 mod lock_waits;
 mod locks;
+mod lost_lock_mappings;
 mod node_clock;
 mod open;
 mod order_scope;
@@ -56,8 +57,9 @@ mod write_order;
 
 pub use self::edit::Edit;
 pub use self::file::File;
-pub use self::jobs::{AncestorLookup, MappingLookup};
+pub use self::jobs::{AncestorLookup, MappingLookup, SessionFileLookup};
 pub(crate) use self::lock_guards::LockGuard;
+pub(crate) use self::node_clock::CallLease;
 pub use self::open::OpenOptions;
 pub use self::order_scope::SessionLookup;
 pub use self::page_cache::{InodeLock, PageCache, WHOLE_FILE};

@@ -14,9 +14,9 @@ use tokio::sync::{Notify, oneshot};
 
 use super::buffer::Buffer;
 use super::conflict_copies::UnsavedCopy;
-use super::jobs::{AncestorLookup, Jobs, MappingLookup};
+use super::jobs::{AncestorLookup, Jobs, MappingLookup, SessionFileLookup};
 use super::lock_guards::LockingHandle;
-use super::node_clock::NodeClock;
+use super::node_clock::NodeClocks;
 use super::read::SpliceCheck;
 use super::session::Session;
 use super::shared_file::EditCounter;
@@ -61,9 +61,11 @@ pub(crate) struct OpenFiles {
     pub(crate) is_in_truncation: Cell<bool>,
     /// Includes all handles that have locks.
     pub(super) locking_handles: RefCell<BTreeMap<HandleId, LockingHandle>>,
-    pub(super) node_clock: Cell<NodeClock>,
+    pub(super) node_clocks: RefCell<NodeClocks>,
     /// The open handles whose locks are lost, with the jobs that have used them.
     pub(super) lost_locks: RefCell<BTreeMap<HandleId, Jobs>>,
+    /// The jobs of each lost lock whose mappings are not known yet.
+    pub(super) unresolved_losses: RefCell<Vec<Jobs>>,
     /// The error for each job that has not been told that its edits of a buffer were dropped.
     pub(super) unreported_drops: RefCell<BTreeMap<(Job, BufferId), Error>>,
     /// The conflict copies on whose edits a job relies, by ticket.
@@ -75,6 +77,7 @@ pub(crate) struct OpenFiles {
     pub(super) find_session: OnceCell<SessionLookup>,
     pub(super) find_job_session: OnceCell<SessionLookup>,
     pub(super) list_mapped_inodes: Cell<Option<MappingLookup>>,
+    pub(super) list_session_inodes: Cell<Option<SessionFileLookup>>,
     pub(super) list_ancestor_sessions: OnceCell<AncestorLookup>,
     /// Its recent results, by the thread and its job.
     pub(super) ancestor_jobs: RefCell<BTreeMap<(u32, Job), Jobs>>,
@@ -104,12 +107,14 @@ impl OpenFiles {
             commits_changed: Notify::new(),
             is_in_truncation: Cell::new(false),
             locking_handles: RefCell::default(),
-            node_clock: Cell::new(NodeClock::new(wall_time, now)),
+            node_clocks: RefCell::new(NodeClocks::new(wall_time, now)),
             lost_locks: RefCell::default(),
+            unresolved_losses: RefCell::default(),
             unreported_drops: RefCell::default(),
             unsaved_copies: RefCell::default(),
             find_job_session: OnceCell::new(),
             list_mapped_inodes: Cell::new(None),
+            list_session_inodes: Cell::new(None),
             list_ancestor_sessions: OnceCell::new(),
             ancestor_jobs: RefCell::default(),
             uses_page_caches: Cell::new(false),

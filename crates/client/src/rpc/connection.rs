@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use pandofs_protocol::cache::LeasedValue;
 use pandofs_protocol::{
-    Call, HandleTicket, HolderId, Redirect, Reply, Request, Response, ShardMap, Validity, is_directory_inode,
+    Call, HandleTicket, HolderId, Redirect, Reply, Request, Response, ShardMap, is_directory_inode,
 };
 use pandofs_runtime::codec::encode;
 use pandofs_runtime::{LocalBoxFuture, SharedRuntime, probe};
@@ -22,7 +22,7 @@ use pandofs_transport::{
 use crate::cache::{Cache, Mutation};
 use crate::file_clock::FileClock;
 use crate::hints::InodeCache;
-use crate::open_file::ClientTimeouts;
+use crate::open_file::{CallLease, ClientTimeouts};
 use crate::rpc::call_permits::CallPermits;
 use crate::rpc::clock_recovery::ClockRecovery;
 use crate::rpc::receipts::ReceiptTable;
@@ -58,8 +58,8 @@ pub(crate) struct PendingCall {
     pub has_expired: bool,
     /// Lowers the call timeout.
     pub max_timeout: Duration,
-    /// Set if locks guard the call. It can change between attempts.
-    pub validity: Option<Rc<Cell<Validity>>>,
+    /// Set if locks guard the call.
+    pub lease: Option<Rc<CallLease>>,
 }
 
 impl PendingCall {
@@ -74,7 +74,7 @@ impl PendingCall {
             recalls_own_cache: false,
             has_expired: false,
             max_timeout: Duration::MAX,
-            validity: None,
+            lease: None,
         }
     }
 
@@ -119,6 +119,8 @@ pub(crate) struct Connection {
     receipts: Rc<ReceiptTable>,
     slots: Rc<SlotPool>,
     permits: CallPermits,
+    /// A wait for a lock keeps its permit for long, so it must not delay other calls.
+    lock_wait_permits: CallPermits,
     split_directories: RefCell<InodeCache<()>>,
     clock_recovery: Rc<ClockRecovery>,
     /// Set when a node has refused a start time, which shows that this host's wall time is far from the site's.
@@ -138,6 +140,7 @@ impl Connection {
             holder: Cell::new(HolderId(client_id)),
             file_clock: Arc::new(FileClock::new(runtime.get_wall_time(), runtime.get_monotonic_time())),
             permits: CallPermits::new(MAX_CONCURRENT_CALLS),
+            lock_wait_permits: CallPermits::new(MAX_CONCURRENT_CALLS),
             split_directories: RefCell::new(InodeCache::new(SPLIT_CACHE_GENERATION_SIZE)),
             outage_detector: OutageDetector::new(router.runtime.clone()),
             clock_recovery: Rc::default(),
@@ -286,13 +289,17 @@ impl Connection {
         result
     }
 
+    fn get_permits(&self, call: &PendingCall) -> &CallPermits {
+        if matches!(call.request.call, Call::WaitForLock(_)) { &self.lock_wait_permits } else { &self.permits }
+    }
+
     async fn deliver_call(&self, call: &mut PendingCall) -> Result<Reply, Error> {
         let mut shard = self.select_shard(call);
         call.request.holder = Some(self.holder.get());
         call.request.min_file_time = Some(self.file_clock.get_highest_time());
         tracing::trace!(call = ?call.request.call, "sending a call");
-        let Some((_permit, start)) = self.permits.acquire_permit(self.get_runtime(), self.get_call_timeout()).await
-        else {
+        let permits = self.get_permits(call);
+        let Some((_permit, start)) = permits.acquire_permit(self.get_runtime(), self.get_call_timeout()).await else {
             return Err(call.create_timeout_error(shard));
         };
         for _ in 0..MAX_REDIRECT_COUNT {
@@ -404,8 +411,9 @@ impl Connection {
         response
     }
 
-    fn create_timed_request(&self, call: &PendingCall) -> Option<Box<Request>> {
-        let validity = call.validity.as_ref().filter(|_| self.router.network.get_protocol_gate().is_open())?.get();
+    fn create_timed_request(&self, call: &PendingCall, shard: ShardId, now: Duration) -> Option<Box<Request>> {
+        let lease = call.lease.as_ref().filter(|_| self.router.network.get_protocol_gate().is_open())?;
+        let validity = lease.start_attempt(self.router.get_leader(self.site, shard), now);
         let timed_call = Call::Timed { validity, call: encode(&call.request.call) };
         Some(Box::new(Request { call: timed_call, ..call.request.clone() }))
     }
@@ -433,7 +441,7 @@ impl Connection {
             // This future can be dropped while the attempt is in flight.
             let earlier_may_have_executed = call.may_have_executed;
             call.may_have_executed |= call.slot.is_some();
-            let timed_request = self.create_timed_request(call);
+            let timed_request = self.create_timed_request(call, shard, now);
             let request = timed_request.as_deref().unwrap_or(&call.request);
             let result = self.router.call_once(self.site, shard, Service::Namespace, request, timeout).await;
             call.may_have_executed = earlier_may_have_executed;
@@ -445,7 +453,7 @@ impl Connection {
             match result {
                 Ok(response) => {
                     self.clock_recovery.cancel_recovery();
-                    self.permits.record_response(runtime);
+                    self.get_permits(call).record_response(runtime);
                     return Ok(Some(self.unwrap_response(call, response)));
                 }
                 Err(RouteError::Rejected) if call.may_have_executed => return Ok(None),

@@ -3,9 +3,10 @@
 use std::pin::pin;
 use std::time::Duration;
 
-use futures_util::future::{Either, join, select};
+use futures_util::future::{Either, join, join_all, select};
 use pandofs_client::{
-    Client, ConflictKind, Credentials, Error, File, HARD_CALL_TIMEOUT, Inode, NamespaceError, OpenOptions, ThreadId,
+    Client, ConflictKind, Credentials, Error, File, FileLock, HARD_CALL_TIMEOUT, Inode, LockOwner, NamespaceError,
+    OpenOptions, ThreadId,
 };
 use pandofs_runtime_sim::{Endpoint, Process};
 
@@ -136,4 +137,24 @@ fn a_change_that_a_node_serves_after_the_loss_has_no_effect() {
             assert_eq!(successor.read_file(b"data").await.unwrap(), "0", "claims_mapping={claims_mapping}");
         });
     }
+}
+
+#[test]
+fn lock_waiters_do_not_delay_other_calls() {
+    run_test(6, async |fixture| {
+        let (_process, _job, _lock) = start_job(&fixture, false).await;
+        let client = Client::new(fixture.cluster.administrator.clone(), AUSTIN, Credentials::ROOT);
+        let lock = open_path(&client, "lock", OpenOptions::READ).await;
+        let waits = (0..5000).map(|index| lock.wait_for_lock(FileLock { owner: LockOwner::Flock(index), ..LOCK }));
+        let changes = async {
+            fixture.sleep(Duration::from_secs(3)).await;
+            let start_time = client.get_runtime().get_monotonic_time();
+            for index in 0..20 {
+                client.write_file(index.to_string().as_bytes(), b"").await.unwrap();
+            }
+            let duration = client.get_runtime().get_monotonic_time() - start_time;
+            assert!(duration < Duration::from_secs(1), "{duration:?}");
+        };
+        assert!(matches!(select(pin!(join_all(waits)), pin!(changes)).await, Either::Right(_)));
+    });
 }

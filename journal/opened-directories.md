@@ -17,7 +17,7 @@ Only the chosen one was built.
 | **The site of the opening checks each cut that has not observed it** | Chosen. Every operation of a cut is new to that site, so no vector is needed for that direction, and each operation is checked once |
 
 The other direction needs to know whether a write had observed the opening. The merge records of its origin say that exactly, and the coordinator already reads them to
-choose the cut. One row keeps the last value for each origin across failovers (`store/src/merge/cut_origins.rs`). Nothing new travels between sites, so writes of 0.4.0 are covered too.
+choose the cut. One row for each origin keeps its last vector across failovers (`store/src/merge/cut_origins.rs`). Nothing new travels between sites, so writes of 0.4.0 are covered too.
 
 The topology leader rebuilds the path that the writer has seen from the unstable rows of its own site: the `PathChange` rows of moves, and a new `FormerAccess` row for each change of access.
 That makes second calls harmless, and a barrier that the writer never saw counts for nothing. The result is compared with the merged path as for any relocation.
@@ -26,7 +26,7 @@ A move into the opened directory counts as a write, unless the opening would hav
 
 The first version also restricted what a writer had itself taken out of the private directory, which `repeating_an_undone_move_out_of_a_private_directory_publishes_it` caught. A move no longer counts
 if the writer's site has moved that directory out of the same parent. The rule for lost moves then decides.
-A model tester found the same for a `chmod` at both sites. The directory's register has the writer's concurrent assignment, which now replaces the former ownership for its later writes.
+A model tester found [the same for a `chmod`, for a third site's calls and for unions](bugs/merges/concurrent-openings-restrict-public-files.md).
 
 ## Cost
 
@@ -41,7 +41,8 @@ Not measured. By the code:
 
 - Other sites show the file until the restriction arrives. That takes a round trip, or as long as the site of the opening is cut off (`write_is_public_until_opening_site_merges_it`).
   If that site is retired first, nobody restricts the file. The second option would close this. In exactly that state the logs are not trimmed, so only its cost stands in the way.
-- A writer that has merged a third site's opening still counts as having seen the barrier (`third_site_opening_restricts_public_write`). Telling that needs the whole vector of each merge record, and only this site's entry is kept.
+- A writer's own opening cannot lift the restriction of a write that an earlier cut has brought (`overlapping_copy_restricts_public_file`).
+- By reading: a concurrent opening does not count while another site's narrowing of that directory is unstable. Nor does an equal move that is older than this site's and came in an earlier cut. Both err on the safe side.
 - Edits that are saved after their site has merged the opening have observed it.
 - An opening that commits while a merge is past its check acts as if it had followed that merge.
 - A directory that its site has moved twice counts as seen in both former parents, which errs on the safe side.

@@ -98,7 +98,8 @@ pub struct FormerAccess {
 
 /// Whether one of `origins` can have yet to observe a stored change.
 pub(crate) fn has_unobserved_changes(state: &NodeState, origins: &[CutOrigin]) -> bool {
-    let Some(time) = origins.iter().map(|each| each.get_observed_time(each.after)).min() else { return false };
+    let site = state.create_stamp(0).timestamp.origin;
+    let Some(time) = origins.iter().map(|each| each.get_observed_time(site, each.after)).min() else { return false };
     let has_row = |range| !state.get_table(ShardId::TOPOLOGY).scan(range, ScanLimit::with_row_count(1)).is_empty();
     ranges::list_path_change_ranges(time.saturating_add(1), u64::MAX).iter().any(has_row)
 }

@@ -2,7 +2,7 @@
 //!
 //! The log is useless without the table, so the replica starts like one with an empty disk. But it still knows its term, its
 //! vote and its last entry, so after the verification of any restart, it votes for a candidate that has that entry.
-//! One intact and current replica thus restores both others.
+//! One intact and current replica thus restores both others, unless both restart after their snapshots have begun: neither votes then.
 //!
 //! The log stays on the disk until a leader offers the shard, because a failed read can be temporary and can hit all replicas. Until
 //! then the replica acknowledges nothing, and votes as it would with that log. So a later process that reads the table continues with both.

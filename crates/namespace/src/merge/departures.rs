@@ -512,15 +512,12 @@ impl Search {
         let missing_accesses = missing.collect();
         let ranges = self.origins.take().map(|(site, origins)| {
             let time = self.last_exposing_times.get(site).max(copy.path_changes.get_last_opening_time(site));
-            list_concurrent_ranges(&origins, time)
+            list_concurrent_ranges(&origins, site, time)
         });
-        let opening_input = ranges.filter(|ranges| !ranges.is_empty()).map(|ranges| {
-            let find_departure = |each: &PathChange| Some((each.directory, each.former_parent?, each.timestamp.origin));
-            OpeningInput {
-                tree: self.tree,
-                ranges,
-                departures: self.changes.iter().filter_map(find_departure).collect(),
-            }
+        let opening_input = ranges.filter(|ranges| !ranges.is_empty()).map(|ranges| OpeningInput {
+            tree: self.tree,
+            ranges,
+            changes: self.changes.iter().map(PathChangeKey::new).collect(),
         });
         let findings =
             Findings { relocations, missing_accesses, opening_input, compared_count: graph.departures.len() };

@@ -248,8 +248,9 @@ impl ExposureCheck {
                     write_search_access(directory, Some(access), &mut |write| writes.push(write));
                 }
                 if let Some(check) = &mut self.openings {
-                    let assignments = message.openings.assignments.into_iter();
-                    check.assignments.extend(assignments.map(|(inode, at, value)| ((inode, at.origin), (at, value))));
+                    for (directory, timestamp, ownership) in message.openings.assignments {
+                        check.assignments.entry(directory).or_default().push((timestamp, ownership));
+                    }
                     check.changes.extend(message.openings.changes);
                     check.file_ownerships.extend(message.openings.file_ownerships);
                 }

@@ -153,8 +153,72 @@ fn barrier_that_the_writer_has_not_seen_restricts_nothing() {
 fn writer_that_has_opened_the_directory_too_publishes_its_own_write() {
     let opening = "mv private/d public/d";
     check_opening("mkdir private/d", &format!("create private/d/f new; {opening}; create public/d/g new"), opening, "");
-    let writes = "create team/early secret; chmod team 755; create team/late new";
-    check_opening("mkdir open/d", writes, "chmod team 755", "team/early=640");
+    let writes = "create team/early new; chmod team 755; create team/late new";
+    check_opening("mkdir open/d", writes, "chmod team 755", "");
+}
+
+/// Runs `steps` in a partition. Each is a site with either a script, or `pull` and the only site that it merges.
+fn check_steps(setup: &str, steps: &[(u16, &str)], expected: &str) {
+    Simulation::run(1, async |simulation| {
+        let cluster = start_race(simulation, setup, &[]).await;
+        for &(site_index, script) in steps {
+            match script.strip_prefix("pull ") {
+                Some(origin) => cluster.pull_operations(SiteId(site_index), &[SiteId(origin.parse().unwrap())]).await,
+                None => run_script(&cluster, site_index, script).await,
+            }
+        }
+        merge_sites(&cluster).await;
+        merge_sites(&cluster).await;
+        assert_eq!(format_restricted_paths(&read_common_tree(&cluster).await), expected, "{steps:?}");
+    });
+}
+
+#[test]
+fn chmod_that_has_observed_an_opening_does_not_publish_the_write_that_has_raced_it() {
+    let steps = [(0, "create team/early secret"), (1, "chmod team 755"), (0, "pull 1"), (0, "chmod team 775")];
+    check_steps("mkdir open/d", &steps, "team/early=640");
+}
+
+#[test]
+fn opening_of_a_third_site_publishes_only_the_writes_that_have_observed_it() {
+    let opening = "chmod team 755; mv private/d public/d";
+    let (early, late) = ("create team/early secret", "create team/late new; create public/d/late new");
+    let steps = [(1, opening), (2, opening), (0, early), (0, "pull 2"), (0, late)];
+    check_steps("mkdir private/d", &steps, "team/early=640");
+    let steps = [(1, opening), (2, opening), (0, "pull 2"), (1, "pull 2"), (1, "pull 0"), (0, late)];
+    check_steps("mkdir private/d", &steps, "");
+}
+
+#[test]
+fn opening_of_a_third_site_publishes_nothing_beside_a_concurrent_narrowing() {
+    let narrowing = [(0, "chmod team 700"), (2, "chmod team 755"), (1, "pull 0"), (1, "chmod team 755")];
+    let steps = [&narrowing[..], &[(0, "pull 2"), (0, "create team/f secret")]].concat();
+    check_steps("mkdir open/d", &steps, "team/f=600");
+}
+
+#[test]
+fn members_of_a_union_that_each_site_has_opened_restrict_nothing() {
+    let (mkdir, chmod) = ("mkdir out 700; mkdir out/s 700", "chmod out/s 755; chmod out 755");
+    let (first, second) = ("create out/f new; create out/s/f new", "create out/g new; create out/s/g new");
+    for steps in [
+        &[(1, mkdir), (1, chmod), (0, mkdir), (1, "pull 0"), (0, first), (0, chmod), (0, second)][..],
+        &[(1, mkdir), (0, mkdir), (0, chmod), (0, "pull 1"), (1, chmod), (1, "pull 0"), (0, first)],
+        &[(1, mkdir), (0, mkdir), (0, "pull 1"), (1, chmod), (1, "pull 0"), (0, first), (0, chmod), (0, second)],
+    ] {
+        check_steps("mkdir open/d", steps, "");
+    }
+}
+
+#[test]
+fn opening_of_a_union_restricts_what_has_raced_it_in_any_member() {
+    let union = [(1, "mkdir out 700"), (0, "mkdir out 700"), (1, "pull 0")];
+    check_steps(
+        "mkdir open/d",
+        &[&union[..], &[(1, "chmod out 755"), (0, "create out/f secret")]].concat(),
+        "out/f=600",
+    );
+    let race = [(0, "chmod out 755"), (0, "pull 1"), (1, "pull 0"), (1, "chmod out 755"), (0, "create out/f secret")];
+    check_steps("mkdir open/d", &[&union[..], &race].concat(), "out/f=600");
 }
 
 #[test]

@@ -113,8 +113,8 @@ impl Coordinator {
 
     async fn run_merge(&mut self, cut: &Cut) -> Result<JobTotals, StoreError> {
         let (state, start) = (self.merges.shards.load_merge_state(), self.get_time());
-        let (site, mut shards) = (self.merges.shards.site, cut.shards.clone());
-        let origins = list_cut_origins(&self.leader.table, site, (&state.merged, &cut.through), &cut.records);
+        let mut shards = cut.shards.clone();
+        let origins = list_cut_origins(&self.leader.table, (&state.merged, &cut.through), &cut.records);
         if shards.first().is_some_and(|&shard| shard != ShardId::TOPOLOGY)
             && self.merges.shards.get_application().needs_topology_step(&origins)
         {

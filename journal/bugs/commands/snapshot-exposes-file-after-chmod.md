@@ -17,6 +17,7 @@ have ended the protection at a checkpoint.
 (`merged_removal_hides_chmod_from_snapshot`). Compaction removes the trace if the name is used again, or if the directory is split after the snapshot. A row for each
 narrowing `chmod`, by name, would cover these. It needs a new row kind, a search of all shards, and a collection that follows the snapshots, and was not built.
 The tombstone of the earlier version does not tell that a rename has replaced it, so it cannot stand in for that row.
+A [renamed file](snapshot-exposes-renamed-file.md) can be exposed too.
 
 **Cost.** Three rounds of reads for each batch of such files, and three more for each rename. Not measured. Other users lose access to a public file
 whose last successor is forgotten.

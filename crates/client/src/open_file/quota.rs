@@ -161,9 +161,11 @@ impl Buffer {
         Ok(self.fileset.get())
     }
 
-    /// Whether the file is under a quota, has no name, and is open for writing.
+    /// Whether the file is under a quota, has no name, and has a writable handle. Unsaved edits can outlast that handle.
     pub fn is_unlinked_writer(&self) -> bool {
-        self.shared.has_quota() && self.shared.get_attributes().link_count == 0 && self.lock_state().has_writers()
+        self.shared.has_quota()
+            && self.shared.get_attributes().link_count == 0
+            && self.lock_state().handles.count_writers() > 0
     }
 
     fn list_other_unlinked_files(&self) -> Vec<Rc<Self>> {

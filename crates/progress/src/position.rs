@@ -58,7 +58,8 @@ pub struct SitePosition {
     pub skipped_at: VersionVector,
     /// The sites from which no message has arrived directly for some seconds.
     pub silent_sites: Vec<SiteId>,
-    /// The time since the last direct message of each site. Empty in a position that another site has heard.
+    /// The time since the last direct message of each site, but at most the age of the topology leader's term, which is the value
+    /// for the site itself. Empty in a position that another site has heard.
     pub silence_times: Vec<Duration>,
     /// The sites whose acknowledgement garbage collection has awaited for some seconds.
     pub blocking_sites: Vec<SiteId>,
@@ -82,6 +83,12 @@ impl SitePosition {
     /// Whether the retirement of `origin` has steps left at this site, or the site lacks operations or data that it keeps.
     pub fn awaits_retirement(&self, origin: SiteId) -> bool {
         !self.retirements.is_recovered(origin, self.complete.get(origin))
+    }
+
+    /// Whether `site`, whose position this is, has received a message of `sender` in the last `duration`.
+    pub(crate) fn has_heard_site(&self, site: SiteId, sender: SiteId, duration: Duration) -> bool {
+        let [term_age, silence_time] = [site, sender].map(|each| self.silence_times.get(each.to_index()));
+        term_age.zip(silence_time).is_some_and(|(&term_age, &silence_time)| silence_time < term_age.min(duration))
     }
 
     /// Fails if `site`, whose position this is, knows a site that `layout` lacks.

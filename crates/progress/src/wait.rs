@@ -213,8 +213,7 @@ impl<'a> TargetWait<'a> {
         loop {
             let elapsed = runtime.get_monotonic_time() - start;
             let positions = list_reported_positions(self.router, origin, ATTEMPT_TIMEOUT).await.unwrap_or_default();
-            let silence_time = positions.get(origin.to_index()).and_then(|own| own.silence_times.get(site.to_index()));
-            if silence_time.is_some_and(|&time| time < elapsed)
+            if positions.get(origin.to_index()).is_some_and(|own| own.has_heard_site(origin, site, elapsed))
                 && let Some(position) = positions.get(site.to_index()).filter(|position| position.site_count > 0)
             {
                 self.relay_delay.set(POLL_INTERVAL);

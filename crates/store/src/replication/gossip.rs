@@ -65,7 +65,7 @@ impl Gossip {
         &self.reports[origin.to_index()].origin_status
     }
 
-    /// The time since the last message of each site.
+    /// The time since the last message of each site in this term, or else since the start of the term, as for the own site.
     pub fn list_silence_times(&self, now: Duration) -> Vec<Duration> {
         self.last_contact.iter().map(|&time| now - time).collect()
     }

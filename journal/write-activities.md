@@ -25,7 +25,7 @@ Only the last two were built, so the others have no numbers.
 | Keep all that was discarded in the 30 s before any activity began, while it lasts | It passed the five cases. But a status file that a job rewrites each second kept a file for ever that was deleted just before, and `timestamps_that_stand_still_neither_inflate_the_lag_nor_stop_collection` failed. |
 | The same for open files. A chain keeps only versions with its last name | Chosen. It needs no successor: sites exchange rounded times, and shards add a mask of 128 bits for the names. |
 
-An activity is an open file, or a chain of changes of one path. The origin states the path hash with each unlink, and already marked writes that follow a truncation.
+An activity is an open file, or a chain of changes of one path, which [lasts while its file is open](bugs/sync-and-lag/paused-rewrite-of-open-file-is-freed.md). The origin states the path hash with each unlink, and already marked writes that follow a truncation.
 Both are stored with the touches. Attempts that leave an empty file are touches now too.
 
 ## Decisions
@@ -47,3 +47,4 @@ A deleted file that has not arrived now delays the lag if any user creates a fil
 ## What remains
 
 A job that closes a fragment and stops looks like one that has finished. A restarted successor with another name looks like a status file. A whole version in the middle of a chain looks like a fragment.
+An output that was opened at another path over 30 s before a deletion looks like an unrelated log.

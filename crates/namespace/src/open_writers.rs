@@ -25,8 +25,8 @@ const ROWS_PER_SLICE: usize = 256;
 
 #[derive(Serialize, Deserialize)]
 enum WriterRequest {
-    /// Omits the files that were opened before this timestamp.
-    List { opened_from: u64 },
+    /// Omits the openings before the timestamp `opened_from`. Only the leader of `inode_shard` lists its inodes.
+    List { opened_from: u64, inode_shard: ShardId },
     /// From an administrator: the shard keeps no version of `origin` up to `position` for an unfinished rewrite.
     Release { origin: SiteId, position: u64 },
     /// From a site that cannot reach `origin`. The receiver asks it, or else the sites that are not in `visited`.
@@ -39,6 +39,8 @@ enum WriterRequest {
 pub(crate) struct OpenWriters {
     /// The rounded timestamps at which files were opened for writing, or their delegations were granted.
     pub openings: BTreeSet<u64>,
+    /// The files of the asking shard that are open for writing, whenever they were opened.
+    pub inodes: BTreeSet<Inode>,
     /// At least the position of the last write of each file that is closed.
     pub last_operation: u64,
 }
@@ -77,8 +79,8 @@ pub(crate) fn serve_open_writers(store: &Rc<Store>, state: Rc<NodeState>) {
 async fn serve_request(state: &NodeState, shard: ShardId, request: WriterRequest) -> Result<WriterReply, StoreError> {
     let store = state.store.upgrade().ok_or(StoreError::Aborted)?;
     store.reads.wait_for_acknowledged(shard).await?;
-    let opened_from = match request {
-        WriterRequest::List { opened_from } => opened_from,
+    let (opened_from, inode_shard) = match request {
+        WriterRequest::List { opened_from, inode_shard } => (opened_from, inode_shard),
         WriterRequest::Release { origin, position } => {
             state.released_rewrites.borrow_mut().raise(origin, position);
             return Ok(WriterReply::default());
@@ -97,10 +99,12 @@ async fn serve_request(state: &NodeState, shard: ShardId, request: WriterRequest
     let (table, mut openings, window) =
         (state.get_table(shard), BTreeSet::new(), store.attachments.get_rewrite_window());
     let (files, last_operation) = (list_open_files(state, &store, shard)?, store.attachments.get_last_operation(shard));
+    let mut inodes = BTreeSet::new();
     for slice in files.chunks(ROWS_PER_SLICE) {
         for &(inode, opened_at) in slice {
             let Ok(file) = File::load(inode, &mut &table);
             let Some(file) = file.filter(|file| !file.record.is_deleted()) else { continue };
+            inodes.extend((shard == inode_shard).then_some(inode));
             // A file that is renamed while it is open can replace another one.
             let times = file.record.links.iter().map(|link| link.timestamp.time).chain([opened_at]);
             let times = times.filter(|&time| time >= opened_at.max(opened_from));
@@ -108,7 +112,7 @@ async fn serve_request(state: &NodeState, shard: ShardId, request: WriterRequest
         }
         store.router.runtime.yield_now().await;
     }
-    Ok(WriterReply { writers: OpenWriters { openings, last_operation }, ..WriterReply::default() })
+    Ok(WriterReply { writers: OpenWriters { openings, inodes, last_operation }, ..WriterReply::default() })
 }
 
 /// Each with the timestamp of an opening. The delegations add the files with unsaved edits, and those of clients of release 0.4.0.
@@ -144,11 +148,12 @@ async fn query_origin(
     mut visited: Vec<SiteId>,
 ) -> Result<OpenWriters, StoreError> {
     let router = &store.router;
-    let error = match send_to_shards(router, origin, WriterRequest::List { opened_from }).await {
+    let error = match send_to_shards(router, origin, WriterRequest::List { opened_from, inode_shard: shard }).await {
         Ok(replies) => {
             let last_operation = replies.iter().map(|reply| reply.writers.last_operation).max().unwrap_or(0);
+            let inodes = replies.iter().flat_map(|reply| &reply.writers.inodes).copied().collect();
             let openings = replies.into_iter().flat_map(|reply| reply.writers.openings).collect();
-            return Ok(OpenWriters { openings, last_operation });
+            return Ok(OpenWriters { openings, inodes, last_operation });
         }
         Err(error) => error,
     };

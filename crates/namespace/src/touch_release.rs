@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures_util::future::{join, join_all};
+use pandofs_crdt::Inode;
 use pandofs_data_sync::OpenSuccessor;
 use pandofs_runtime::probe;
 use pandofs_storage::{KeyRange, ScanLimit, Table};
@@ -28,9 +29,19 @@ pub(crate) async fn release_touches(state: Rc<NodeState>, store: Rc<Store>, shar
     let table = state.get_table(shard);
     let peers = store.router.layout.list_sites().filter(|&origin| origin != store.site && shard != ShardId::TOPOLOGY);
     let releases = peers.map(|origin| {
-        let (writers, known_from, next_scan_at) = Default::default();
-        OriginRelease { state: &state, store: &store, table: &table, shard, origin, writers, known_from, next_scan_at }
-            .run_passes()
+        let (writers, open_files, known_from, next_scan_at) = Default::default();
+        OriginRelease {
+            state: &state,
+            store: &store,
+            table: &table,
+            shard,
+            origin,
+            writers,
+            open_files,
+            known_from,
+            next_scan_at,
+        }
+        .run_passes()
     });
     join(join_all(releases), release_unconditionally(&state, &store, shard, &table)).await;
 }
@@ -69,12 +80,14 @@ async fn commit_writes(store: &Store, shard: ShardId, writes: WriteBatch) -> Res
     Ok(())
 }
 
+/// The origin's last operation and the monotonic time when a file was first found closed. `None` while it is open.
+type CloseTime = Option<(u64, Duration)>;
+
 /// What a shard knows about the files that the origin has opened for writing in one interval.
 struct WriterState {
     /// It can be the successor of the discards from this position on.
     first_discard: u64,
-    /// The origin's last operation and the monotonic time when it was first found closed.
-    closed_at: Option<(u64, Duration)>,
+    closed_at: CloseTime,
 }
 
 /// The release of the touches of one origin on one shard, for one term of its leader.
@@ -86,6 +99,8 @@ struct OriginRelease<'a> {
     origin: SiteId,
     /// By the start of their interval.
     writers: BTreeMap<u64, WriterState>,
+    /// Those of this shard that the origin has open for writing, or has closed recently.
+    open_files: BTreeMap<Inode, CloseTime>,
     /// The writers that were closed up to this position are unknown.
     known_from: Option<u64>,
     /// In monotonic time.
@@ -112,6 +127,7 @@ impl OriginRelease<'_> {
         let through = attachments.get_releasable(self.shard).get(self.origin);
         let Some((_, first_row)) = self.table.scan(&all_rows, ScanLimit::with_row_count(1)).pop() else {
             self.writers.clear();
+            self.open_files.clear();
             attachments.set_open_successors(self.shard, self.origin, Vec::new());
             self.publish_report(ChainReport { starts: ChainStarts::default(), known_through: through });
             return Ok(());
@@ -165,16 +181,20 @@ impl OriginRelease<'_> {
     }
 
     /// The touches up to the position `through` have left the recovery window. Returns whether all their writers are known.
-    fn update_writers(&mut self, OpenWriters { openings, last_operation }: OpenWriters, through: u64) -> bool {
+    fn update_writers(&mut self, OpenWriters { openings, inodes, last_operation }: OpenWriters, through: u64) -> bool {
         let (now, window) = (self.store.router.runtime.get_monotonic_time(), self.get_window());
         for &opened_at in &openings {
             let first_discard = find_first_discard(self.store, self.shard, self.origin, opened_at);
             self.writers.entry(opened_at).or_insert(WriterState { first_discard, closed_at: None });
         }
-        self.writers.retain(|opened_at, state| {
-            state.closed_at = state.closed_at.or(Some((last_operation, now))).filter(|_| !openings.contains(opened_at));
-            state.closed_at.is_none_or(|(position, time)| through < position || now < time + window)
-        });
+        self.open_files.extend(inodes.iter().map(|&inode| (inode, None)));
+        // Returns whether the writer still counts as an activity.
+        let update_close_time = |closed_at: &mut CloseTime, is_open: bool| {
+            *closed_at = closed_at.or(Some((last_operation, now))).filter(|_| !is_open);
+            closed_at.is_none_or(|(position, time)| through < position || now < time + window)
+        };
+        self.writers.retain(|opened_at, state| update_close_time(&mut state.closed_at, openings.contains(opened_at)));
+        self.open_files.retain(|inode, closed_at| update_close_time(closed_at, inodes.contains(inode)));
         let successors = self.writers.iter().map(|(opened_at, state)| OpenSuccessor {
             first_discard: state.first_discard,
             last_discard: opened_at + (window / INTERVALS_PER_WINDOW).as_nanos() as u64,
@@ -191,6 +211,7 @@ impl OriginRelease<'_> {
         self.visit_rows(expired.clone(), |row| chains.add_expired_row(row)).await;
         let mut add_start = |timestamp, name_bit| chain_starts.add_start(timestamp, name_bit, rewrite_window);
         self.visit_rows(recent, |row| chains.add_recent_row(row, &mut add_start)).await;
+        self.open_files.keys().for_each(|inode| chains.add_open_file(inode));
         let openings = self.writers.iter().map(|(&opened_at, state)| (opened_at, state.first_discard)).collect();
         chains.select_versions(WriteActivities { rewrite_window, openings, chain_starts }, knows_writers)
     }

@@ -2,7 +2,7 @@
 //!
 //! Only a job knows which file succeeds a discarded version. So that version stays while any *write activity* lasts that has started
 //! within a rewrite window of the discard, whatever its directory, owner or size. An activity is any file that is open for writing, or a
-//! *chain* with the same last name: the endings of versions under one path, which the origin keeps changing. Any attempt of a restarted
+//! *chain* with the same last name: the endings of versions under one path, which the origin keeps changing or has open. Any attempt of a restarted
 //! job can be whole, so a chain also keeps its first version, and its first, largest and last discarded one.
 
 use std::cmp::Reverse;
@@ -106,11 +106,14 @@ enum ChainKey {
 /// The endings that a chain keeps.
 struct Chain {
     first: Ending,
+    /// The last one of any kind. It tells which file the present attempt writes.
+    latest: Ending,
     /// These omit edits. The last one can be empty, and tells when the present attempt has started.
     last: Option<Ending>,
     /// The first, the largest and the last of those that are not empty.
     nonempty: Option<[Ending; 3]>,
     has_recent_touch: bool,
+    has_open_file: bool,
 }
 
 impl Chain {
@@ -118,6 +121,9 @@ impl Chain {
     fn add_ending(&mut self, ending: Ending) {
         if ending.time < self.first.time {
             self.first = ending;
+        }
+        if ending.time >= self.latest.time {
+            self.latest = ending;
         }
         if ending.kind == EndingKind::Edit {
             return;
@@ -135,7 +141,7 @@ impl Chain {
     }
 
     fn list_endings(&self) -> impl Iterator<Item = Ending> {
-        [self.first].into_iter().chain(self.last).chain(self.nonempty.into_iter().flatten())
+        [self.first, self.latest].into_iter().chain(self.last).chain(self.nonempty.into_iter().flatten())
     }
 }
 
@@ -157,7 +163,14 @@ impl RewriteChains {
         for (touch, ending) in list_endings(row) {
             let Some(location) = &touch.location else { continue };
             let key = create_key(location, self.path_hashes.get(&location.parent));
-            let chain = Chain { first: ending, last: None, nonempty: None, has_recent_touch: false };
+            let chain = Chain {
+                first: ending,
+                latest: ending,
+                last: None,
+                nonempty: None,
+                has_recent_touch: false,
+                has_open_file: false,
+            };
             self.chains.entry(key.clone()).or_insert(chain).add_ending(ending);
             self.keys_by_file.insert(touch.inode, key);
         }
@@ -186,6 +199,13 @@ impl RewriteChains {
         }
     }
 
+    /// For the files that are open for writing. Their chains last while the job pauses.
+    pub fn add_open_file(&mut self, inode: &Inode) {
+        if let Some(chain) = self.keys_by_file.get(inode).and_then(|key| self.chains.get_mut(key)) {
+            chain.has_open_file = true;
+        }
+    }
+
     /// Adds the starts of the lasting chains to `activities`. A chain also lasts while another activity can be its next attempt, or
     /// if not `knows_openings`. Such a chain prolongs no further one, or a busy origin would keep all.
     pub fn select_versions(self, mut activities: WriteActivities, knows_openings: bool) -> KeptVersions {
@@ -195,6 +215,7 @@ impl RewriteChains {
         let lasting = Vec::from_iter(self.chains.values().filter(|chain| {
             !knows_openings
                 || chain.has_recent_touch
+                || chain.has_open_file
                 || chain.last.is_some_and(|ending| activities.needs_version(&ending))
         }));
         lasting.iter().for_each(|chain| activities.chain_starts.add_chain(chain, window));

@@ -326,7 +326,7 @@ A model that had written none of this code read the changes from ac2957fb to d32
 | recovery-points.md | The lag is `null` after a cut-off site has restarted, even with right clocks. A full site evicts less. |
 | runbooks.md | The reserve of a metadata disk can exceed the size of its metadata, and deletions can still fail without it. |
 | snapshots.md | Other users can lose access to a public file of a snapshot. A repeated restoration no longer widens the subdirectories that it has restricted. |
-| known-issues.md | The row for the lost versions of `sudden` was removed on the evidence of the weaker check above. |
+| known-issues.md | The row for the lost versions of `sudden` was removed on the evidence of the weaker check above. It is back, and the check is [stricter](bugs/sync-and-lag/random-load-blames-merged-versions.md#a-stricter-check). |
 
 The first row and the last stand in for a fix. The others are costs of fixes, or more exact wording.
 

@@ -8,6 +8,12 @@ Found by the mode `sudden` of `tests/stress/file-data`.
 - **Cost.** The check cannot judge those versions: 352 of 2,201 in 15 runs. One of them was missing, and none of the others. That supports the cause, but does not prove it for the earlier runs.
 - **Test.** The load itself.
 
+## A stricter check
+
+A [review](../../review-of-replaced-tests.md) found that any overlapping call in the directory counted, even a `chmod`. Now only a call counts that overwrites, deletes or renames over
+the name of the version, or a conflict copy of that name. Five runs with three sites exempted 58 of 910 versions, and none was missing. Five runs can pass by chance
+at the earlier rate of failures, so the row in the known issues is back.
+
 ## Later runs
 
 These used new seeds, `KNOWN_BUGS=1` and a debug build with the [write activities](../../write-activities.md). Up to eight clusters shared three cores. Three runs had a backlog, and one of them passed.

@@ -16,11 +16,8 @@ use crate::load;
 
 /// Up to this many pending calls are served without cycles, because their callers may be waiting for nothing else.
 const UNBATCHED_CALL_COUNT: usize = 8;
-/// What each further call adds to the interval. A call lasts about four cycles and needs 100 µs of work, so callers that wait for
-/// each reply still saturate the loop.
-const INTERVAL_PER_CALL: Duration = Duration::from_micros(25);
-/// The same while most cores are busy, when processor time is worth more than latency.
-const LONG_INTERVAL_PER_CALL: Duration = Duration::from_micros(60);
+/// What each further call adds to the interval.
+const INTERVAL_PER_CALL: Duration = Duration::from_micros(60);
 const MAX_INTERVAL: Duration = Duration::from_millis(3);
 /// The pending calls of a less busy loop wait for something else, such as a slow disk, and it has no need to save processor time.
 const MIN_UTILIZATION: f32 = 0.35;
@@ -31,13 +28,12 @@ thread_local! {
     static CYCLES: RefCell<Cycles> = RefCell::new(Cycles::new(Instant::now()));
 }
 
-/// Zero means that the loop does not work in cycles.
+/// Zero means that the loop does not work in cycles. Beside idle cores, a sleep would only slow the callers that wait for each reply.
 fn compute_interval(call_count: usize, utilization: f32, has_idle_cores: impl FnOnce() -> bool) -> Duration {
-    if call_count <= UNBATCHED_CALL_COUNT || utilization < MIN_UTILIZATION {
+    if call_count <= UNBATCHED_CALL_COUNT || utilization < MIN_UTILIZATION || has_idle_cores() {
         return Duration::ZERO;
     }
-    let interval_per_call = if has_idle_cores() { INTERVAL_PER_CALL } else { LONG_INTERVAL_PER_CALL };
-    MAX_INTERVAL.min(interval_per_call * (call_count - UNBATCHED_CALL_COUNT) as u32)
+    MAX_INTERVAL.min(INTERVAL_PER_CALL * (call_count - UNBATCHED_CALL_COUNT) as u32)
 }
 
 fn get_interval() -> Duration {
@@ -132,6 +128,7 @@ mod tests {
     use pandofs_runtime::pending_calls::track_call;
 
     use super::*;
+    use crate::idle_cores::LAST_CHECK;
     use crate::run_on_runtime;
 
     const INTERVAL: Duration = Duration::from_millis(2);
@@ -140,9 +137,13 @@ mod tests {
     fn only_a_busy_loop_with_many_pending_calls_has_cycles() {
         assert_eq!(compute_interval(UNBATCHED_CALL_COUNT, 1.0, || false), Duration::ZERO);
         assert_eq!(compute_interval(10_000, 0.1, || false), Duration::ZERO);
-        assert_eq!(compute_interval(UNBATCHED_CALL_COUNT + 2, 0.5, || true), 2 * INTERVAL_PER_CALL);
-        assert_eq!(compute_interval(UNBATCHED_CALL_COUNT + 2, 0.5, || false), 2 * LONG_INTERVAL_PER_CALL);
-        assert_eq!(compute_interval(10_000, 0.5, || true), MAX_INTERVAL);
+        assert_eq!(compute_interval(UNBATCHED_CALL_COUNT + 2, 0.5, || false), 2 * INTERVAL_PER_CALL);
+        assert_eq!(compute_interval(10_000, 0.5, || false), MAX_INTERVAL);
+    }
+
+    #[test]
+    fn a_loop_beside_idle_cores_has_no_cycles() {
+        assert_eq!(compute_interval(10_000, 1.0, || true), Duration::ZERO);
     }
 
     #[test]
@@ -167,6 +168,7 @@ mod tests {
     #[test]
     fn held_output_is_flushed_without_a_further_event() {
         run_on_runtime(async |runtime| {
+            LAST_CHECK.set((false, Instant::now() + Duration::from_secs(3600)));
             let _calls = Vec::from_iter((0..1000).map(|_| track_call(pending::<()>())));
             for _ in 0..10 {
                 while runtime.get_utilization() < MIN_UTILIZATION {}

@@ -141,11 +141,16 @@ fn every_missing_or_truncated_row_is_found() {
     for (key, value) in &VALID_ROWS.rows {
         let mut rows = VALID_ROWS.clone();
         rows.rows.remove(key);
-        // A touch or a path change is released by time, and no other row refers to it. A search access is a cache.
+        // A touch, a path change or a former access is released by time, and no row refers to it. A search access is a cache.
         let is_optional = is_superseded_expiry(key, value)
             || matches!(
                 RowKey::decode(&key.1),
-                Some(RowKey::Touched { .. } | RowKey::PathChange { .. } | RowKey::SearchAccess(_))
+                Some(
+                    RowKey::Touched { .. }
+                        | RowKey::PathChange { .. }
+                        | RowKey::FormerAccess { .. }
+                        | RowKey::SearchAccess(_)
+                )
             );
         assert_eq!(rows.check_rows().violation_count == 0, is_optional, "{key:?} is missing");
         if !value.is_empty() {

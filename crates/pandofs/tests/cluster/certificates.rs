@@ -127,7 +127,7 @@ fn an_exported_client_has_only_its_own_key_and_squashes_root() {
     cluster.run_command("certificate export --cluster DIR --to DIR/build-7 build-7");
     let listing = run_script(&directory, "cd build-7; find . -type f -printf '%P %m\\n' | sort");
     let expected = "certificates/authority.pem 644\ncertificates/client.key 600\ncertificates/client.pem 644\n";
-    assert_eq!(listing, format!("{expected}cluster.toml 644\n"));
+    assert_eq!(listing, format!("{expected}certificates/revocations.crl 644\ncluster.toml 644\n"));
     let script = "mkdir mnt; pandofs mount --cluster build-7 --site austin --log-file logs/client.log mnt
         trap 'fusermount3 -u mnt' EXIT; touch mnt/file; stat -c %u mnt/file";
     let owner = Some(directory.metadata().unwrap().uid()).filter(|&uid| uid != 0).unwrap_or(NOBODY);

@@ -30,6 +30,7 @@ then batch by themselves, because packets arrive once in a cycle.
 | **The pending calls** (chosen) | A call lasts about four cycles. With 25 µs for each pending call, a cycle is as long as the work of its calls, so waiting callers should lose nothing |
 
 Long polls and [calls that queue for a lock or delegation](bugs/locks/cycles-delay-queued-calls.md) do not count, and a loop that is under 35% busy has no cycles: its calls wait for something else. While most cores of the machine are busy, each call adds 60 µs.
+The cycles of 25 µs on other machines [cost a third of the throughput](bugs/locks/cycles-slow-waiting-callers.md) of 320 waiting callers, and were removed.
 
 ## Measurements
 

@@ -107,3 +107,26 @@ a build with only the changes of the storage engine 298 to 322 µs over 65 s. Wh
 
 Three earlier runs of 0.4.0 converged in 51 to 63 s. I expected the command to take 270 s, and set its timeout too short. The phase of the stopped runs is unknown, so a slower
 convergence in them is not excluded. A load of 300 s, and `--shared-paths`, were not run.
+
+## Below saturation
+
+Does the cost keep growing, or is 15,000 a second only more than the machine's steady capacity? An overloaded run cannot tell, because its queues grow either way.
+So 0.4.0 and `ac2957fb` ran alternately at a lower rate. All six runs were verified. The first run of 0.4.0 is left out of the table: its processors waited for the host for 9% of their CPU time, and it completed 10,150 calls a second.
+
+    pandofs bench metadata --rate 12000 --duration 210 --directories 20000 --shared-entries 30000
+
+| | 0.4.0 | `ac2957fb` |
+|---|---|---|
+| Completed per second | 11,991; 11,995 | 11,993; 11,994; 11,996 |
+| Local p99, ms | 260; 218 | 177; 139; 153 |
+| Visibility p99, s | 2.3; 2.0 | 1.4; 1.0; 1.1 |
+| CPU of the nodes, µs | 456; 455 | 374; 377; 374 |
+| CPU of the whole machine, µs: seconds 15 to 45 | 512; 519 | 381; 381; 389 |
+| Seconds 90 to 120 | 538; 530 | 454; 455; 448 |
+| Seconds 180 to 210 | 537; 546 | 469; 469; 460 |
+| p99 of the median second, ms: seconds 15 to 30 | 124; 130 | 120; 93; 123 |
+| Seconds 90 to 105 | 264; 253 | 171; 144; 171 |
+| Seconds 195 to 210 | 303; 283 | 262; 185; 194 |
+
+The cost rises by a sixth at about 45 s, when the first history expires, and by 3% in the 90 s after the second 105. So most of the decay is one step: 75,000 calls a second at
+455 µs would need 34 cores. The latency still rises slowly, as the tree and the stored bytes grow, and this run does not show where that ends.

@@ -14,5 +14,5 @@ that does move a directory above all those departures still compares them.
 
 **Tests.** `private_moves_stall_catch_up` and `moves_out_of_a_private_directory_are_not_compared_with_a_cut_in_another_subtree`.
 
-**The case has no verdict yet.** Its six jobs make 1.44 million calls in series, at 1.8 ms each on seven cores. That was 1,900 calls a second, without a decline in the first 66 s.
-So the load alone needs about 760 of the case's 900 s. With 24 mounts on a busy machine it was no faster, and was stopped before the partition healed.
+**Result.** On 16 cores of an idle machine, `ac2957fb` passed the case three times: both sites had merged everything after 7.1, 6.2 and 5.7 s. The load before the heal took 448 to 476 s,
+because six jobs make 1.44 million calls in series. The three runs of 0.4.0 between them were stopped after 520 s, in an unknown phase, so its failure is known only from the tester's run.

@@ -92,19 +92,28 @@ pub(crate) fn list_session_inodes(sessions: &[u32]) -> Option<Vec<u64>> {
     let process_ids = read_dir("/proc").ok()?.filter_map(|entry| entry.ok()?.file_name().to_str()?.parse().ok());
     let mut numbers = Vec::new();
     for process_id in process_ids.filter(is_member) {
-        match list_process_inodes(process_id) {
+        let Some(thread_id) = find_live_thread(process_id) else { continue };
+        match list_process_inodes(thread_id) {
             Ok(process_numbers) => numbers.extend(process_numbers),
-            Err(_) if find_session_id(process_id).is_none() || is_exiting(process_id) => {}
+            Err(_) if find_live_thread(process_id).is_none() => {}
             Err(_) => return None,
         }
     }
     Some(numbers)
 }
 
+/// The first thread shows no mappings or descriptors once it has called `pthread_exit`, although the others keep them.
+fn find_live_thread(process_id: u32) -> Option<u32> {
+    let Ok(entries) = read_dir(format!("/proc/{process_id}/task")) else {
+        return find_session_id(process_id).map(|_| process_id);
+    };
+    entries.filter_map(|entry| entry.ok()?.file_name().to_str()?.parse().ok()).find(|&thread_id| !is_exiting(thread_id))
+}
+
 /// Fails before Linux 5.14, whose `fdinfo` lacks the inode number. A `stat` of the descriptor would call this mount.
-fn list_process_inodes(process_id: u32) -> io::Result<Vec<u64>> {
-    let mut numbers = parse_mapped_inodes(&String::from_utf8_lossy(&read(format!("/proc/{process_id}/maps"))?));
-    for entry in read_dir(format!("/proc/{process_id}/fdinfo"))? {
+fn list_process_inodes(thread_id: u32) -> io::Result<Vec<u64>> {
+    let mut numbers = parse_mapped_inodes(&String::from_utf8_lossy(&read(format!("/proc/{thread_id}/maps"))?));
+    for entry in read_dir(format!("/proc/{thread_id}/fdinfo"))? {
         let text = match read(entry?.path()) {
             Err(error) if error.kind() == ErrorKind::NotFound => continue,
             result => String::from_utf8_lossy(&result?).into_owned(),

@@ -307,6 +307,17 @@ A model that had written none of this code read the changes from ac2957fb to d32
 | `adjacent_protocols_run_together`, since 273e06c7 | Yes. Only its docstring has changed. It now runs the real 0.4.0 beside this release. | No. |
 | `restored_shard_ships_effect_without_cause`, since 273e06c7 | Yes. Its two new parameters are off by default, and only the cases of the idle and the ended mount set them. | No. |
 
+Two further model reviewers read the tests that later fixes changed. All are as strict as before.
+
+| Test | Why it changed |
+|---|---|
+| `writer_that_has_opened_the_directory_too_publishes_its_own_write` | It expected a restriction although the writer's own `chmod` had published the file. Two other tests keep the restricting side. |
+| `terminated_mount_denies_effect` | It did not wait until the nodes had stopped. |
+| `daemon_stores_escape_lock`, and the tests of `cycles.rs` | The first shares its body with a new case. The others follow the removal of cycles beside idle cores. |
+| `a_reader_displaces_only_a_sole_write_only_handle` | It was removed with its reverted mechanism. |
+| `every_missing_or_truncated_row_is_found`, and the listing of an exported client | `FormerAccess` rows are released by time, so `fsck` cannot miss one. Each export now has a revocation list. |
+| The `sudden` checker | Only calls that can end the version's name now exempt it, which meets the objection above. Failed calls still count. |
+
 ### Bugs that were called unfixable
 
 | Case | Verdict, by reading |

@@ -1,12 +1,14 @@
 //! How much of the other streams each operation of a cut has observed. The merge records of its origin tell that exactly.
 
+use std::collections::BTreeMap;
+
 use pandofs_runtime::codec::encode;
 use pandofs_storage::Table;
 use pandofs_types::{SiteId, VersionVector};
 
 use super::cut::MergeRecord;
 use crate::Write;
-use crate::shard::rows::{OBSERVED_TIMES_PREFIX, load_or_default};
+use crate::shard::rows::{OBSERVED_TIMES_KEY, load_or_default};
 
 /// The part of one origin's stream that a merge applies.
 #[derive(Clone)]
@@ -38,8 +40,8 @@ impl CutOrigin {
     }
 }
 
-fn encode_key(origin: SiteId) -> Vec<u8> {
-    [OBSERVED_TIMES_PREFIX, &origin.0.to_be_bytes()].concat()
+fn load_observed_times(table: &Table) -> BTreeMap<SiteId, VersionVector> {
+    load_or_default(table, OBSERVED_TIMES_KEY)
 }
 
 /// The origins that advance from `after` to `through`. `table` is that of the topology shard, and has merged `after`.
@@ -48,8 +50,9 @@ pub(crate) fn list_cut_origins(
     (after, through): (&VersionVector, &VersionVector),
     records: &[MergeRecord],
 ) -> Vec<CutOrigin> {
+    let stored = load_observed_times(table);
     let create_origin = |(origin, through): (SiteId, u64)| {
-        let (after, mut times): (_, VersionVector) = (after.get(origin), load_or_default(table, &encode_key(origin)));
+        let (after, mut times) = (after.get(origin), stored.get(&origin).cloned().unwrap_or_default());
         let mut observed_times = vec![(after, times.clone())];
         for record in records.iter().filter(|record| record.origin == origin && record.timestamp <= through) {
             times.raise_all(&record.dependencies);
@@ -60,10 +63,12 @@ pub(crate) fn list_cut_origins(
     through.iterate().filter(|&(origin, through)| through > after.get(origin)).map(create_origin).collect()
 }
 
-/// The writes that store what `origins` have observed at the end of their cut, for those with a merge record in it.
-pub(crate) fn create_observed_times_writes(origins: &[CutOrigin]) -> impl Iterator<Item = Write> {
-    origins.iter().filter_map(|each| {
-        let (_, times) = each.observed_times[1..].last()?;
-        Some(Write::Put { key: encode_key(each.origin).into(), value: encode(times) })
-    })
+/// The write that stores what `origins` have observed at the end of their cut, if one of them has a merge record in it.
+pub(crate) fn create_observed_times_write(table: &Table, origins: &[CutOrigin]) -> Option<Write> {
+    let find_change = |each: &CutOrigin| Some((each.origin, each.observed_times[1..].last()?.1.clone()));
+    let mut changes = origins.iter().filter_map(find_change).peekable();
+    changes.peek()?;
+    let mut times = load_observed_times(table);
+    times.extend(changes);
+    Some(Write::Put { key: OBSERVED_TIMES_KEY.into(), value: encode(&times) })
 }

@@ -14,7 +14,7 @@ use super::recovery::PointChanges;
 use super::steps::{StepTimeouts, Steps};
 use crate::history::catalog::SnapshotEvent;
 use crate::merge::Merges;
-use crate::merge::cut_origins::create_observed_times_writes;
+use crate::merge::cut_origins::create_observed_times_write;
 use crate::merge::job::{JobCommit, JobDescription, JobState, JobTotals};
 use crate::replication::log::Item;
 use crate::shard::command::Effects;
@@ -153,7 +153,7 @@ impl RunningJob {
         writes.push(Write::Put { key: MERGE_STATE_KEY, value: &encode(&state) });
         let take_input = |state: &mut JobState| (std::mem::take(&mut state.cut_origins), state.commit_hook.take());
         let (origins, hook) = self.leader.update_job(self.steps.description.id, take_input)?;
-        create_observed_times_writes(&origins).for_each(|write| writes.push(write));
+        create_observed_times_write(&self.leader.table, &origins).into_iter().for_each(|write| writes.push(write));
         if let Some(hook) = hook {
             let mut commit = JobCommit { timestamp, merged, writes: &mut writes, operations: Vec::new() };
             hook(&mut commit);

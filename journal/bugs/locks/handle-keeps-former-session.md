@@ -1,9 +1,10 @@
-# A handle keeps the session that its thread had before `setsid`
+# A handle kept the session that its thread had before `setsid`
 
-Found by a model tester. **Open.** No fix was tried.
+Found by a model tester.
 
-- **Symptom.** A process uses a descriptor, calls `setsid`, takes a lock and loses it. Its unsaved write through that descriptor is committed under the next holder's lock, without a conflict copy.
-  So are its stores, if it receives the descriptor again after the loss and maps it.
-- **Cause, by reading.** `File::set_thread` records the job only when the thread id changes, so the edit belongs to the former session. The order of writes may have the same gap.
-- **Possible fix.** Look the job up in each call, or whenever that thread has taken a lock.
-- **Tests.** The expected failures `write_after_setsid_escapes_lock` and `received_descriptor_escapes_lost_lock`.
+- **Symptom.** A process used a descriptor, called `setsid`, took a lock and lost it. Its unsaved write through that descriptor was committed under the next holder's lock, without a conflict copy.
+  So were its stores, if it received the descriptor again after the loss and mapped it.
+- **Cause.** `File::set_thread` recorded the job only when the thread id changed, so the edit belonged to the former session. The scope of `write_order=session` was already looked up in each call.
+- **Fix.** Each call looks up its job. A thread that has exited since its last call adds none.
+- **Cost.** A `getsid` call for each use of a handle, and two for a `read` or `write`. It was not measured.
+- **Tests.** `write_after_setsid_escapes_lock` and `received_descriptor_escapes_lost_lock`.

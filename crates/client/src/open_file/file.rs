@@ -6,7 +6,7 @@ use std::rc::Rc;
 use super::acquisition::Caller;
 use super::attached_caches::CacheAttachment;
 use super::buffer::Buffer;
-use super::state::{HandleEvent, HandleId, Linkage};
+use super::state::{HandleEvent, HandleId, Job, Linkage};
 use super::{Level, PageCache, SharedFile};
 use crate::{AccessMask, Attributes, Client, Credentials, Error, ThreadId};
 
@@ -77,8 +77,13 @@ impl File {
     /// Makes the calls that start from now on those of `thread`, for a handle that several threads share.
     pub fn set_thread(&self, thread: ThreadId) {
         self.buffer.record_user_thread(thread);
-        if self.thread.replace(thread) != thread && thread != ThreadId::UNKNOWN {
-            let (table, job) = (self.buffer.get_table(), self.get_caller().client.find_job());
+        let (table, is_new_thread) = (self.buffer.get_table(), self.thread.replace(thread) != thread);
+        if thread == ThreadId::UNKNOWN {
+            return;
+        }
+        // The last thread can have called `setsid` since. If it has exited, as before its read-ahead, it starts no further job.
+        let job = table.find_job(thread, self.client.credentials.uid);
+        if is_new_thread || matches!(job, Job::Session(_)) {
             self.buffer.lock_state().add_job(self.id, job);
             table.add_guarded_jobs(self.id, || [job]);
         }

@@ -48,6 +48,10 @@ impl Error {
         self.is_outage() || matches!(self, Self::Contended | Self::Content(ChunkError::NoQuorum))
     }
 
+    pub(crate) fn is_lack_of_space(self) -> bool {
+        matches!(self, Self::Content(ChunkError::NoSpace) | Self::Namespace(NamespaceError::MetadataDiskFull))
+    }
+
     /// Whether an inode, or a directory on the way to it, does not exist.
     pub fn is_not_found(self) -> bool {
         matches!(self, Self::Namespace(NamespaceError::NotFound | NamespaceError::StaleInode))

@@ -120,11 +120,7 @@ impl ConflictCopy {
     /// Returns whether another attempt must follow.
     fn record_attempt(&self, result: Result<(), Error>) -> bool {
         let Err(error) = result else { return false };
-        let may_end = matches!(
-            error,
-            Error::Content(ChunkError::NoSpace | ChunkError::Unavailable)
-                | Error::Namespace(NamespaceError::MetadataDiskFull)
-        );
+        let may_end = error.is_lack_of_space() || error == Error::Content(ChunkError::Unavailable);
         let mut copies = self.writer.shared.open_files.unsaved_copies.borrow_mut();
         let Some(copy) = copies.get_mut(&self.ticket).filter(|_| may_end) else {
             tracing::warn!(inode = ?self.file.inode, %error, "the conflict copy of a fenced file was not saved");

@@ -15,7 +15,8 @@ use super::acquisition::Caller;
 use super::buffer::{Activity, Buffer};
 use super::lock_set::LockSet;
 use super::lock_table::LockGroup;
-use super::state::{HandleId, Job, TRUSTED_LEASE};
+use super::locks::Release;
+use super::state::{Job, TRUSTED_LEASE};
 use super::{Barrier, Level};
 use crate::error::expect_reply;
 use crate::rpc::connection::PendingCall;
@@ -26,6 +27,14 @@ const CHANGE_TIMEOUT: Duration = Duration::from_secs(600);
 /// A delegation costs two log writes, which this many calls amortize if it is recalled at once.
 const MIN_UNCONTENDED_CALL_COUNT: u64 = 16;
 const MAX_BACKOFF_EXPONENT: u32 = 10;
+
+/// The commit that precedes a release.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Commit {
+    Finished,
+    /// See [`super::deferred_releases`].
+    Deferred,
+}
 
 /// The asynchronous methods run under [`LockGroup::change_lock`].
 impl Buffer {
@@ -78,17 +87,11 @@ impl Buffer {
         self.client.get_runtime().spawn(self.client.clone().renew_locks(Rc::downgrade(&group), registration));
     }
 
-    /// Call before `handle` releases or downgrades locks. `is_exclusive` tells whether one of them is exclusive.
-    ///
     /// Edits that were made under a lock must not be committed after its release, so they are saved now or never. An
     /// exclusive lock also guards the other files that its jobs have edited since.
-    pub async fn commit_or_fence(
-        self: &Rc<Self>,
-        client: &Client,
-        handle: HandleId,
-        is_exclusive: bool,
-    ) -> Result<(), Error> {
-        let group = self.get_locks();
+    pub async fn commit_or_fence(self: &Rc<Self>, client: &Client, release: &Release) -> Result<Commit, Error> {
+        let (group, handle) = (self.get_locks(), release.handle);
+        let is_exclusive = group.get_held_locks().has_exclusive_lock(&release.ranges);
         // Without a commit, nothing becomes visible that could depend on the stores under a shared lock of this client.
         let requires_stores = is_exclusive || !group.has_unstored_locks();
         let collects_stores = || requires_stores || !client.list_savable_buffers().is_empty();
@@ -104,7 +107,13 @@ impl Buffer {
             client.wait_for_barrier(barrier).await
         };
         let mut result = self.repeat_through_outage(commit).await;
-        if is_writer && result.is_err() && group.list_buffers().iter().any(|buffer| buffer.is_savable()) {
+        if let Err(error) = result
+            && is_writer
+            && group.list_buffers().iter().any(|buffer| buffer.is_savable())
+        {
+            if Box::pin(self.try_defer_release(client, release, error)).await {
+                return Ok(Commit::Deferred);
+            }
             group.fence_buffers();
         }
         if is_exclusive && !result.is_err_and(Error::is_outage) && !client.list_savable_buffers().is_empty() {
@@ -113,13 +122,22 @@ impl Buffer {
             // Any user can release a lock, which must not fence the mappings of others.
             jobs.retain(Job::is_caller);
             Box::pin(client.claim_mapped_stores(last_number)).await;
-            let save = async || self.save_or_reject_guarded_edits(client, &jobs, last_number).await;
-            result = result.and(self.repeat_through_outage(save).await);
+            let saved =
+                self.repeat_through_outage(async || self.save_guarded_edits(client, &jobs, last_number).await).await;
+            if let Some(error) = saved.err().filter(|error| !error.is_outage()) {
+                if Box::pin(self.try_defer_release(client, release, error)).await {
+                    return Ok(Commit::Deferred);
+                }
+                self.reject_guarded_edits(client, &jobs, last_number).await;
+            }
+            result = result.and(saved);
         }
         match result {
             Err(error) if is_writer || error.is_outage() => Err(error),
-            _ if had_edits || is_exclusive && self.lock_state().is_dirty() => self.check_not_fenced(),
-            _ => Ok(()),
+            _ if had_edits || is_exclusive && self.lock_state().is_dirty() => {
+                self.check_not_fenced().map(|()| Commit::Finished)
+            }
+            _ => Ok(Commit::Finished),
         }
     }
 

@@ -281,39 +281,41 @@ impl Buffer {
         Ok(())
     }
 
-    /// Call before `jobs` release an exclusive lock of this file, after the barrier that has followed the edit `last_number`. Their
-    /// edits of other files under that lock must not be committed under the next one, so each is saved now or becomes a conflict copy.
-    pub async fn save_or_reject_guarded_edits(
-        &self,
-        client: &Client,
-        jobs: &Jobs,
-        last_number: u64,
-    ) -> Result<(), Error> {
-        let lock_number = self.get_locks().exclusive_lock_number.get();
+    /// The files with unsaved edits up to `last_number` that `jobs` have made under an exclusive lock of this file.
+    fn list_guarded_buffers(&self, client: &Client, jobs: &Jobs, last_number: u64) -> Vec<Rc<Self>> {
+        let (mut buffers, lock_number) = (client.list_savable_buffers(), self.get_locks().exclusive_lock_number.get());
         // This includes edits whose failure has been reported: they are retried for as long as their handle is open.
-        let is_guarded = |buffer: &Rc<Self>| {
-            buffer.lock_state().iter_batches().any(|batch| !batch.jobs.is_disjoint(jobs))
-                && buffer.lock_state().iter_batches().any(|batch| batch.first_number <= last_number)
-                && buffer.lock_state().iter_batches().any(|batch| batch.last_number > lock_number)
-        };
+        buffers.retain(|buffer| {
+            let state = buffer.lock_state();
+            state.iter_batches().any(|batch| !batch.jobs.is_disjoint(jobs))
+                && state.iter_batches().any(|batch| batch.first_number <= last_number)
+                && state.iter_batches().any(|batch| batch.last_number > lock_number)
+        });
+        buffers
+    }
+
+    /// Call before `jobs` release an exclusive lock of this file, after the barrier that has followed the edit `last_number`. That
+    /// can have skipped a file, or have ended at the error of another one.
+    pub async fn save_guarded_edits(&self, client: &Client, jobs: &Jobs, last_number: u64) -> Result<(), Error> {
         let mut result = Ok(());
-        for buffer in client.list_savable_buffers().into_iter().filter(is_guarded) {
-            // The barrier can have skipped the file, or have ended at the error of another one.
+        for buffer in self.list_guarded_buffers(client, jobs, last_number) {
             match buffer.save_edits(client, false).await {
                 Err(error) if error.is_outage() => return Err(error),
                 saved => result = result.and(saved),
             }
         }
-        if result.is_err() {
-            let unsaved = Vec::from_iter(client.list_savable_buffers().into_iter().filter(is_guarded));
-            unsaved.iter().for_each(|buffer| buffer.reject_dependent_edits());
-            unsaved.iter().for_each(|buffer| buffer.mark_unguarded_edits(jobs));
-            // A running commit can still take effect.
-            for buffer in &unsaved {
-                buffer.wait_until(|| !buffer.is_committing.get() || !buffer.is_savable()).await;
-            }
-        }
         result
+    }
+
+    /// What [`Self::save_guarded_edits`] has not saved must not be committed under the next lock, and so becomes a conflict copy.
+    pub async fn reject_guarded_edits(&self, client: &Client, jobs: &Jobs, last_number: u64) {
+        let unsaved = self.list_guarded_buffers(client, jobs, last_number);
+        unsaved.iter().for_each(|buffer| buffer.reject_dependent_edits());
+        unsaved.iter().for_each(|buffer| buffer.mark_unguarded_edits(jobs));
+        // A running commit can still take effect.
+        for buffer in &unsaved {
+            buffer.wait_until(|| !buffer.is_committing.get() || !buffer.is_savable()).await;
+        }
     }
 
     /// `jobs` have lost a lock, which can have guarded their edits of this file.

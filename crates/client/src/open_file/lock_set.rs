@@ -1,6 +1,22 @@
 //! The locks that the owners of one client hold on one file, with the POSIX rules for splitting and joining ranges.
 
+use super::state::HandleId;
 use crate::{FileLock, LockOwner, LockRange};
+
+/// No process has this id.
+const DEFERRED_LOCK_PID: u32 = u32::MAX - 1;
+
+/// Stands for `lock` during its [deferred release](super::deferred_releases). Each handle has an owner for each mode, so that a
+/// shared lock replaces no exclusive one.
+pub(super) fn create_deferred_lock(lock: FileLock, handle: HandleId) -> FileLock {
+    let id = !(2 * handle + u64::from(lock.is_exclusive));
+    let owner = if matches!(lock.owner, LockOwner::Flock(_)) { LockOwner::Flock(id) } else { LockOwner::Fcntl(id) };
+    FileLock { owner, pid: DEFERRED_LOCK_PID, ..lock }
+}
+
+pub(super) fn is_deferred(lock: &FileLock) -> bool {
+    lock.pid == DEFERRED_LOCK_PID
+}
 
 /// The ranges of one owner are disjoint, and adjacent ones differ in their mode.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -9,17 +25,29 @@ pub(crate) struct LockSet(pub Vec<FileLock>);
 impl LockSet {
     /// A lock of another owner that excludes `lock`.
     pub fn find_conflict(&self, lock: &FileLock) -> Option<FileLock> {
-        self.0.iter().copied().find(|held| held.owner != lock.owner && held.excludes(lock))
+        self.0.iter().copied().find(|held| held.owner != lock.owner && held.excludes(lock) && !is_deferred(held))
+    }
+
+    /// What each owner holds in its range.
+    pub fn clip_locks(&self, ranges: &[(LockOwner, LockRange)]) -> Vec<FileLock> {
+        let mut locks = Vec::new();
+        for &(owner, range) in ranges {
+            for held in self.0.iter().filter(|held| held.owner == owner && held.range.overlaps(range)) {
+                let (start, end) = (held.range.start.max(range.start), held.range.end.min(range.end));
+                locks.push(FileLock { range: LockRange { start, end }, ..*held });
+            }
+        }
+        locks
     }
 
     /// Whether `lock` would turn an exclusive range of its owner into a shared one.
     pub fn is_downgraded_by(&self, lock: &FileLock) -> bool {
-        !lock.is_exclusive && self.has_exclusive_lock(lock.owner, lock.range)
+        !lock.is_exclusive && self.has_exclusive_lock(&[(lock.owner, lock.range)])
     }
 
-    /// Whether `owner` holds any byte of `range` exclusively.
-    pub fn has_exclusive_lock(&self, owner: LockOwner, range: LockRange) -> bool {
-        self.0.iter().any(|held| held.owner == owner && held.is_exclusive && held.range.overlaps(range))
+    /// Whether any owner holds a byte of its range exclusively.
+    pub fn has_exclusive_lock(&self, ranges: &[(LockOwner, LockRange)]) -> bool {
+        self.clip_locks(ranges).iter().any(|lock| lock.is_exclusive)
     }
 
     pub fn has_owner(&self, owner: LockOwner) -> bool {

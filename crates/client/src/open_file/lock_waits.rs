@@ -10,6 +10,7 @@ use futures_util::future::{Either, select};
 use pandofs_protocol::{Call, FileReport, LockHolder, LockWait};
 
 use super::File;
+use super::lock_set::is_deferred;
 use super::lock_table::LockGroup;
 use crate::error::expect_reply;
 use crate::{FileLock, Inode};
@@ -92,10 +93,11 @@ impl<'a> LockWaiter<'a> {
         self.grants_locks() && !group.has_conflict(&self.lock) && !group.has_earlier_waiter(self.ticket, &self.lock)
     }
 
-    /// The leader ignores all locks of the result. That is needed only if they include one that this waiter replaces.
+    /// The leader ignores all locks of the result. That is needed only if they include a deferred one, or one that this waiter replaces.
     fn find_exempt_holder(&self) -> Option<LockHolder> {
         let group = self.file.buffer.get_locks();
-        let is_exempt = group.get_held_locks().has_owner(self.lock.owner) && !group.has_conflict(&self.lock);
+        let is_ignored = |held: &FileLock| held.owner == self.lock.owner || is_deferred(held);
+        let is_exempt = group.get_held_locks().0.iter().any(is_ignored) && !group.has_conflict(&self.lock);
         group.get_registration().filter(|_| is_exempt).map(|registration| registration.holder)
     }
 }

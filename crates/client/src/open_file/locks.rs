@@ -15,13 +15,23 @@ use tokio::sync::oneshot;
 use super::acquisition::Caller;
 use super::buffer::{Activity, Buffer};
 use super::jobs::{Jobs, list_guarded_jobs};
+use super::lock_calls::Commit;
 use super::lock_guards::LockingHandle;
+use super::lock_set::{LockSet, is_deferred};
 use super::lock_table::LockGroup;
 use super::lock_waits::LockWaiter;
 use super::state::{HandleId, Mover};
 use super::{File, Level};
 use crate::error::expect_reply;
-use crate::{Error, FileLock, LockOwner, LockRange, NamespaceError};
+use crate::{Client, Error, FileLock, LockOwner, LockRange, NamespaceError};
+
+/// The locks that one call releases or downgrades.
+pub(super) struct Release {
+    pub handle: HandleId,
+    pub ranges: Vec<(LockOwner, LockRange)>,
+    /// Whether `handle` stays open, and so can keep [deferred locks](super::deferred_releases).
+    pub is_deferrable: bool,
+}
 
 impl File {
     /// `F_GETLK`: a lock that would make [`Self::try_lock`] fail. Its `pid` is 0 if another client holds it.
@@ -152,14 +162,15 @@ impl File {
         result
     }
 
-    /// Commits the edits, and then releases what `owner` holds in `range`. If they cannot be saved, the file is fenced.
+    /// Commits the edits, and then releases what `owner` holds in `range`. If they cannot be saved, the file is fenced. On full
+    /// disks, a mapped file instead keeps the range from other clients until they are saved.
     pub async fn unlock_range(&self, owner: LockOwner, range: LockRange) -> Result<(), Error> {
         if !self.find_lock_group().await?.get_held_locks().has_owner(owner) {
             // An eviction takes the locks, and their release must not report the discarded edits as saved.
             let has_edits = self.is_writable() && self.buffer.lock_state().is_dirty();
             return if has_edits { self.buffer.check_not_fenced() } else { Ok(()) };
         }
-        self.start_unlock(move |_| vec![(owner, range)]).await?;
+        self.start_unlock(true, move |_| vec![(owner, range)]).await?;
         self.buffer.prepare_restoration().await;
         Ok(())
     }
@@ -189,31 +200,22 @@ impl File {
 
     pub(super) fn start_handle_unlock(&self) -> impl Future<Output = Result<(), Error>> + use<> {
         let id = self.id;
-        let unlock = self.has_locks().then(|| self.start_unlock(move |group| group.list_handle_ranges(id)));
+        let list_ranges =
+            move |group: &LockGroup| group.list_handle_locks(id).iter().map(|lock| (lock.owner, lock.range)).collect();
+        let unlock = self.has_locks().then(|| self.start_unlock(false, list_ranges));
         async move { if let Some(unlock) = unlock { unlock.await } else { Ok(()) } }
     }
 
     /// `list_ranges` runs after all earlier changes.
-    fn start_unlock<F>(&self, list_ranges: F) -> impl Future<Output = Result<(), Error>> + use<F>
+    fn start_unlock<F>(&self, is_deferrable: bool, list_ranges: F) -> impl Future<Output = Result<(), Error>> + use<F>
     where
         F: FnOnce(&LockGroup) -> Vec<(LockOwner, LockRange)> + 'static,
     {
         let (buffer, client, (sender, receiver)) = (self.buffer.clone(), self.get_caller().client, oneshot::channel());
         let (runtime, shard, id) = (client.get_runtime().clone(), client.get_home_shard(buffer.get_inode()), self.id);
         self.start_change(async move |group| {
-            let (ranges, held) = (list_ranges(group), group.get_held_locks());
-            let is_exclusive = ranges.iter().any(|&(owner, range)| held.has_exclusive_lock(owner, range));
-            let saved = buffer.commit_or_fence(&client, id, is_exclusive).await;
-            ranges.iter().for_each(|&(owner, range)| group.remove_from_handles(owner, range));
-            if !group.has_handle_locks(id) {
-                buffer.get_table().locking_handles.borrow_mut().remove(&id);
-            }
-            let released = buffer
-                .change_locks(&client, true, |locks| {
-                    ranges.iter().for_each(|&(owner, range)| locks.remove_range(owner, range))
-                })
-                .await;
-            let _ = sender.send(saved.and(released.map(drop)));
+            let release = Release { handle: id, ranges: list_ranges(group), is_deferrable };
+            let _ = sender.send(buffer.release_ranges(&client, release).await);
         });
         let timeout = self.client.get_call_timeout();
         self.client.run_detached(async move {
@@ -262,6 +264,23 @@ impl File {
 }
 
 impl Buffer {
+    /// Runs under [`LockGroup::change_lock`].
+    pub async fn release_ranges(self: &Rc<Self>, client: &Client, mut release: Release) -> Result<(), Error> {
+        let (group, saved) = (self.get_locks(), self.commit_or_fence(client, &release).await);
+        if saved == Ok(Commit::Deferred) {
+            let held = group.get_held_locks();
+            release.ranges.retain(|(owner, _)| !held.0.iter().any(|lock| lock.owner == *owner && is_deferred(lock)));
+        }
+        let Release { handle, ranges, .. } = release;
+        ranges.iter().for_each(|&(owner, range)| group.remove_from_handles(owner, range));
+        if !group.has_handle_locks(handle) {
+            self.get_table().locking_handles.borrow_mut().remove(&handle);
+        }
+        let remove_ranges =
+            |locks: &mut LockSet| ranges.iter().for_each(|&(owner, range)| locks.remove_range(owner, range));
+        saved.and(self.change_locks(client, true, remove_ranges).await.map(drop))
+    }
+
     async fn take_lock(self: &Rc<Self>, caller: &Caller, handle: HandleId, lock: FileLock) -> Result<bool, Error> {
         let held = self.get_locks().get_held_locks();
         if held.find_conflict(&lock).is_some() {
@@ -270,7 +289,8 @@ impl Buffer {
         if !held.0.iter().any(|lock| lock.is_exclusive) {
             self.get_locks().exclusive_lock_number.set(self.shared.counter.allocate_number());
         } else if held.is_downgraded_by(&lock) {
-            self.commit_or_fence(&caller.client, handle, true).await?;
+            let release = Release { handle, ranges: vec![(lock.owner, lock.range)], is_deferrable: true };
+            self.commit_or_fence(&caller.client, &release).await?;
         }
         self.check_not_fenced()?;
         self.regain_lock_authority(caller).await;

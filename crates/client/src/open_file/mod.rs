@@ -20,6 +20,7 @@ mod attributes;
 mod buffer;
 mod close;
 mod conflict_copies;
+mod deferred_releases;
 mod dropped_opens;
 mod edit;
 mod fencing;

@@ -2,9 +2,10 @@
 
 use std::time::Duration;
 
-use pandofs_client::{ChunkError, Client, Error, File, Inode, OpenOptions, ThreadId};
+use pandofs_client::{ChunkError, Client, Error, File, FileLock, Inode, LockOwner, OpenOptions, ThreadId};
 
 use crate::fixture::{AUSTIN, Fixture, generate_content, open_path, read_whole_file, rename_path, run_test};
+use crate::mapped_page::MappedFile;
 use crate::revival::LOCK;
 
 const LARGE_CAPACITY_BYTES: u64 = 1 << 40;
@@ -88,6 +89,57 @@ fn edits_under_a_lock_are_not_committed_after_a_failed_sync_and_the_release() {
         fixture.sleep(RETRY_TIME).await;
         assert!(read_files(&fixture, "ledger").await[0] == b"old", "`ledger` has changed under the next lock");
         assert_eq!(release_result, Err(ChunkError::NoSpace.into()));
+        assert_eq!(ledger.sync().await, Err(Error::Fenced));
+    });
+}
+
+/// Under a lock of the mapped file `lock`, `job` stores a byte and appends `record` to `ledger`. It then unlocks.
+async fn defer_release(job: &Client, record: &[u8]) -> (MappedFile, File) {
+    let mapping = MappedFile::open(job, "lock", OpenOptions::READ_WRITE).await;
+    mapping.file.wait_for_lock(LOCK).await.unwrap();
+    let ledger = open_path(job, "ledger", OpenOptions::WRITE).await;
+    ledger.append(record).await.unwrap();
+    mapping.store_byte(0, b'x').await.unwrap();
+    assert_eq!(ledger.sync().await, Err(ChunkError::NoSpace.into()));
+    assert_eq!(mapping.file.release_owner(LOCK.owner).await, Ok(()));
+    (mapping, ledger)
+}
+
+#[test]
+fn a_mapped_file_stays_locked_for_other_clients_until_the_edits_are_saved() {
+    run_test(6, async |fixture| {
+        let ([job, other_job], record) = (start_jobs(&fixture, ["lock", "ledger"]).await, generate_content(100_000));
+        let (mapping, _ledger) = defer_release(&job, &record).await;
+        let local_file = open_path(&other_job, "lock", OpenOptions::READ).await;
+        let local_lock = FileLock { owner: LockOwner::Flock(2), ..LOCK };
+        local_file.try_lock(local_lock).await.unwrap();
+        local_file.release_owner(local_lock.owner).await.unwrap();
+        let successor = fixture.create_client(AUSTIN);
+        let remote_file = open_path(&successor, "lock", OpenOptions::READ).await;
+        for _ in 0..2 {
+            assert_eq!(remote_file.try_lock(LOCK).await, Err(Error::Locked));
+            fixture.sleep(RETRY_TIME).await;
+        }
+
+        set_chunk_capacity(&fixture, LARGE_CAPACITY_BYTES);
+        remote_file.wait_for_lock(LOCK).await.unwrap();
+        assert!(successor.read_file(b"ledger").await.unwrap() == [&b"old"[..], &record].concat());
+        assert!(successor.read_file(b"lock").await.unwrap() == b"xld"[..] && !mapping.file.is_fenced());
+    });
+}
+
+#[test]
+fn a_deferred_release_ends_with_its_handle() {
+    run_test(7, async |fixture| {
+        let [job, _] = start_jobs(&fixture, ["lock", "ledger"]).await;
+        let (mapping, ledger) = defer_release(&job, &generate_content(100_000)).await;
+        assert_eq!(mapping.file.release_in_background().await, Err(ChunkError::NoSpace.into()));
+        drop(mapping);
+
+        let _lock = take_lock(&fixture.create_client(AUSTIN)).await;
+        set_chunk_capacity(&fixture, LARGE_CAPACITY_BYTES);
+        fixture.sleep(RETRY_TIME).await;
+        assert!(read_files(&fixture, "ledger").await[0] == b"old", "`ledger` has changed under the next lock");
         assert_eq!(ledger.sync().await, Err(Error::Fenced));
     });
 }

@@ -349,6 +349,10 @@ impl Handles {
         self.handles.values().any(|handle| handle.is_mappable)
     }
 
+    pub fn has_used_mapping(&self) -> bool {
+        self.handles.values().any(|handle| handle.is_mappable && handle.uses_pages)
+    }
+
     pub fn has_executor(&self) -> bool {
         self.handles.values().any(|handle| handle.access == AccessMask::EXECUTE)
     }

@@ -12,7 +12,7 @@ from site_loss import find_content, retire_austin
 common.CASE_TIMEOUT_SECONDS = 400
 
 
-def check_versions(work_directory: Path, expected_names: list[str]) -> Result:
+def check_versions(work_directory: Path, expected_names: list[str], renames_again: bool = False) -> Result:
     """munich must have the old versions of `expected_names`, in the tree, in `lost+found-austin` or in a snapshot."""
     cluster = Cluster(work_directory, "--sites 2 --shards 2")
     mount = cluster.get_mount("austin")
@@ -31,6 +31,9 @@ def check_versions(work_directory: Path, expected_names: list[str]) -> Result:
     (mount / "staging").rename(mount / "directory")
     for file in files:
         file.write(os.urandom(500_000))
+    if renames_again and not IS_CONTROL:
+        time.sleep(42)
+        (mount / "directory").rename(mount / "final")
     time.sleep(105)
     cluster.run_dev("partition", "austin")
     for file in files:

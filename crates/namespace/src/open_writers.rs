@@ -1,12 +1,13 @@
 //! Tells other sites since when files have been open for writing, and the shards of this site since when an origin keeps changing
 //! paths. Those are the activities of [`crate::unfinished_rewrites`].
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 use std::time::Duration;
 
 use futures_util::future::{join_all, select_ok, try_join_all};
-use pandofs_crdt::Inode;
+use pandofs_crdt::{DirectoryRecord, Inode};
+use pandofs_runtime::HashSet;
 use pandofs_store::{Store, StoreError};
 use pandofs_transport::{RouteError, Service, ShardId, ShardRequest, ShardRouter, SiteId, register_shard_service};
 use serde::{Deserialize, Serialize};
@@ -15,6 +16,7 @@ use crate::application::NodeState;
 use crate::collection::leases::are_leases_restored;
 use crate::delegation::DelegationRow;
 use crate::file::File;
+use crate::rows::{RowKey, decode_stored};
 use crate::unfinished_rewrites::{ChainStarts, round_to_interval};
 
 const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(2);
@@ -33,6 +35,18 @@ enum WriterRequest {
     Relay { origin: SiteId, opened_from: u64, visited: Vec<SiteId> },
     /// From another shard of the same site, or from a site that looks for a relay.
     ListChains { origin: SiteId },
+    /// For the topology shard. The moves of `parents` and of their ancestors count as openings.
+    ListMoves { parents: OpenParents },
+}
+
+/// The directories of open files, each with the timestamp from which its moves count.
+#[derive(Default, Serialize, Deserialize)]
+struct OpenParents(BTreeMap<Inode, u64>);
+
+impl OpenParents {
+    fn add_parent(&mut self, parent: Inode, moved_from: u64) {
+        self.0.entry(parent).and_modify(|known| *known = moved_from.min(*known)).or_insert(moved_from);
+    }
 }
 
 #[derive(Default, Serialize, Deserialize)]
@@ -66,6 +80,7 @@ impl ChainReport {
 #[derive(Default, Serialize, Deserialize)]
 struct WriterReply {
     writers: OpenWriters,
+    parents: OpenParents,
     chains: ChainReport,
 }
 
@@ -92,6 +107,11 @@ async fn serve_request(state: &NodeState, shard: ShardId, request: WriterRequest
         WriterRequest::ListChains { origin } => {
             return Ok(WriterReply { chains: get_chain_report(state, shard, origin), ..WriterReply::default() });
         }
+        WriterRequest::ListMoves { parents } => {
+            let writers =
+                OpenWriters { openings: list_moves(state, &store, shard, parents).await, ..Default::default() };
+            return Ok(WriterReply { writers, ..WriterReply::default() });
+        }
     };
     if !are_leases_restored(&store, shard) {
         return Err(StoreError::Aborted);
@@ -99,20 +119,48 @@ async fn serve_request(state: &NodeState, shard: ShardId, request: WriterRequest
     let (table, mut openings, window) =
         (state.get_table(shard), BTreeSet::new(), store.attachments.get_rewrite_window());
     let (files, last_operation) = (list_open_files(state, &store, shard)?, store.attachments.get_last_operation(shard));
-    let mut inodes = BTreeSet::new();
+    let (mut inodes, mut parents) = (BTreeSet::new(), OpenParents::default());
     for slice in files.chunks(ROWS_PER_SLICE) {
         for &(inode, opened_at) in slice {
             let Ok(file) = File::load(inode, &mut &table);
             let Some(file) = file.filter(|file| !file.record.is_deleted()) else { continue };
             inodes.extend((shard == inode_shard).then_some(inode));
-            // A file that is renamed while it is open can replace another one.
+            // A file that is renamed while it is open can replace another one, and so it can if an ancestor is renamed.
+            let moved_from = opened_at.max(opened_from);
+            file.record.links.iter().for_each(|link| parents.add_parent(link.location.parent, moved_from));
             let times = file.record.links.iter().map(|link| link.timestamp.time).chain([opened_at]);
-            let times = times.filter(|&time| time >= opened_at.max(opened_from));
+            let times = times.filter(|&time| time >= moved_from);
             openings.extend(times.map(|time| round_to_interval(time, window)));
         }
         store.router.runtime.yield_now().await;
     }
-    Ok(WriterReply { writers: OpenWriters { openings, inodes, last_operation }, ..WriterReply::default() })
+    Ok(WriterReply { writers: OpenWriters { openings, inodes, last_operation }, parents, ..WriterReply::default() })
+}
+
+/// The rounded timestamps of the placements above the open files. It follows all placements, because a merge can undo the newest.
+async fn list_moves(state: &NodeState, store: &Store, shard: ShardId, parents: OpenParents) -> BTreeSet<u64> {
+    let (table, window) = (state.get_table(shard), store.attachments.get_rewrite_window());
+    let (mut parents, mut visited, mut times) = (Vec::from_iter(parents.0), HashSet::default(), BTreeSet::new());
+    // A directory is then first visited with its least `moved_from`.
+    parents.sort_unstable_by_key(|&(_, moved_from)| moved_from);
+    for (parent, moved_from) in parents {
+        let mut pending = vec![parent];
+        while let Some(directory) = pending.pop() {
+            if !visited.insert(directory) {
+                continue;
+            }
+            let value = table.get(&RowKey::Directory(directory).encode_inline());
+            for placement in value.into_iter().flat_map(|value| decode_stored::<DirectoryRecord>(&value).placements) {
+                let time = placement.timestamp.base.time;
+                times.extend((time >= moved_from).then(|| round_to_interval(time, window)));
+                pending.push(placement.location.parent);
+            }
+            if visited.len() % ROWS_PER_SLICE == 0 {
+                store.router.runtime.yield_now().await;
+            }
+        }
+    }
+    times
 }
 
 /// Each with the timestamp of an opening. The delegations add the files with unsaved edits, and those of clients of release 0.4.0.
@@ -148,13 +196,8 @@ async fn query_origin(
     mut visited: Vec<SiteId>,
 ) -> Result<OpenWriters, StoreError> {
     let router = &store.router;
-    let error = match send_to_shards(router, origin, WriterRequest::List { opened_from, inode_shard: shard }).await {
-        Ok(replies) => {
-            let last_operation = replies.iter().map(|reply| reply.writers.last_operation).max().unwrap_or(0);
-            let inodes = replies.iter().flat_map(|reply| &reply.writers.inodes).copied().collect();
-            let openings = replies.into_iter().flat_map(|reply| reply.writers.openings).collect();
-            return Ok(OpenWriters { openings, inodes, last_operation });
-        }
+    let error = match query_shards(router, shard, origin, opened_from).await {
+        Ok(writers) => return Ok(writers),
         Err(error) => error,
     };
     // A relay passes the request only to sites that this one does not reach, or their number would grow with each step.
@@ -171,11 +214,32 @@ async fn query_origin(
     }
     visited.extend(&relays);
     let request = WriterRequest::Relay { origin, opened_from, visited };
-    let timeout = (CALL_TIMEOUT + ATTEMPT_TIMEOUT) * (1 + unvisited.len() - relays.len()) as u32;
+    let timeout = (2 * CALL_TIMEOUT + ATTEMPT_TIMEOUT) * (1 + unvisited.len() - relays.len()) as u32;
     let call_relay =
         |site| Box::pin(router.call_with_retries(site, shard, Service::OpenWriters, &request, timeout, timeout));
     let (reply, _): (WriterReply, _) = select_ok(relays.into_iter().map(call_relay)).await?;
     Ok(reply.writers)
+}
+
+/// Asks the data shards of `origin` for its open files, and then its topology shard for the moves above them.
+async fn query_shards(
+    router: &Rc<ShardRouter>,
+    inode_shard: ShardId,
+    origin: SiteId,
+    opened_from: u64,
+) -> Result<OpenWriters, StoreError> {
+    let (mut writers, mut parents) = (OpenWriters::default(), OpenParents::default());
+    for reply in send_to_shards(router, origin, WriterRequest::List { opened_from, inode_shard }).await? {
+        writers.openings.extend(reply.writers.openings);
+        writers.inodes.extend(reply.writers.inodes);
+        writers.last_operation = writers.last_operation.max(reply.writers.last_operation);
+        reply.parents.0.into_iter().for_each(|(parent, moved_from)| parents.add_parent(parent, moved_from));
+    }
+    if !parents.0.is_empty() {
+        let reply = send_request(router, origin, ShardId::TOPOLOGY, &WriterRequest::ListMoves { parents }).await?;
+        writers.openings.extend(reply.writers.openings);
+    }
+    Ok(writers)
 }
 
 /// That of all shards of this site for `origin`, or only that of `shard` while a node of release 0.4.0 can run.
@@ -215,7 +279,14 @@ async fn send_to_shards(
     request: WriterRequest,
 ) -> Result<Vec<WriterReply>, StoreError> {
     let shards = router.layout.list_shards().filter(|&shard| shard != ShardId::TOPOLOGY);
-    let call_shard =
-        |shard| router.call_with_retries(site, shard, Service::OpenWriters, &request, ATTEMPT_TIMEOUT, CALL_TIMEOUT);
-    Ok(try_join_all(shards.map(call_shard)).await?)
+    try_join_all(shards.map(|shard| send_request(router, site, shard, &request))).await
+}
+
+async fn send_request(
+    router: &Rc<ShardRouter>,
+    site: SiteId,
+    shard: ShardId,
+    request: &WriterRequest,
+) -> Result<WriterReply, StoreError> {
+    Ok(router.call_with_retries(site, shard, Service::OpenWriters, request, ATTEMPT_TIMEOUT, CALL_TIMEOUT).await?)
 }

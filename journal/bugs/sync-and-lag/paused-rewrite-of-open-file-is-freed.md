@@ -10,9 +10,5 @@ Found by a model tester.
 - **Cost.** A file that stays open keeps up to six versions of its chain at the other sites. Each answer of the origin, one in 4 s, has an inode number for each open file of the shard. Neither was measured.
 - **Test.** The cases `reopened_rewrite_leaves_only_fragment` and `late_write_leaves_only_fragment`.
 
-## What remains
-
-A job opens `staging/file`. Over 30 s later, it unlinks `directory/file` and renames `staging` to `directory`. The open file has no ending under the old path, so it is not in that chain.
-The case is `late_directory_rename_leaves_only_fragment`. The origin could count the renames of the ancestors of an open file as openings, but those are on the topology shard. That was not tried.
-
-To count each write as an opening would cover it only if the job paused at once. A log that is written all the time would also delay every release.
+To count each write as an opening would cover a file only if the job paused at once. A log that is written all the time would also delay every release.
+An output that takes its path with its directory needed [a further fix](renamed-directory-ends-rewrite.md).

@@ -1175,6 +1175,23 @@ fn a_discarded_version_stays_while_a_handle_that_has_truncated_it_late_is_open()
 }
 
 #[test]
+fn a_discarded_version_stays_while_a_file_is_open_whose_ancestor_was_renamed_late() {
+    for parent in ["staging", "staging/a/b"] {
+        check_old_version_survives(async |fixture, austin, directory| {
+            let parent = austin.create_directories(parent.as_bytes(), 0o755).await.unwrap();
+            let file = austin.create_and_open(parent, b"f", 0o644, OpenOptions::WRITE).await.unwrap();
+            file.append(&fixture.generate_bytes(100_000)).await.unwrap();
+            file.sync().await.unwrap();
+            fixture.cluster.simulation.sleep(TIMEOUT).await;
+            austin.remove_file(directory, b"f").await.unwrap();
+            rename_path(austin, "staging", "out").await;
+            fixture.cluster.simulation.sleep(TIMEOUT).await;
+            file
+        });
+    }
+}
+
+#[test]
 fn the_version_of_an_unfinished_rewrite_is_freed_after_its_client_is_killed() {
     run_test(41, async |fixture| {
         let process = fixture.cluster.simulation.start_client(AUSTIN, true);

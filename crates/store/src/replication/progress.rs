@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use pandofs_progress::{Lag, ProgressReply, ProgressRequest, SitePosition};
 use pandofs_storage::ScanLimit;
-use pandofs_transport::ShardId;
+use pandofs_transport::{ShardId, SiteId};
 
 use super::Replication;
 use super::commit_times::MIN_CLOCK_STEP;
@@ -57,13 +57,11 @@ impl Replication {
             position.settled.get(self.shards.site) >= last_trimmed.min(last_operation)
                 || !self.shards.router.layout.is_added_site(to) && !has_regressed(to, position)
         });
-        let own_index = self.shards.site.to_index();
-        let has_heard_peer =
-            positions.iter().enumerate().any(|(index, each)| index != own_index && each.site_count > 0);
+        let knows_downtime = self.knows_downtime(leader, &positions);
         let lag = peers.filter_map(|(to, position)| {
             let [merged, complete, settled] =
                 [&position.merged, &position.complete, &position.settled].map(|each| each.get(self.shards.site));
-            let measure_age = |after| self.measure_age(leader, after, last_operation, has_heard_peer);
+            let measure_age = |after| self.measure_age(leader, after, last_operation, knows_downtime);
             Some(Lag {
                 to,
                 metadata_age: measure_age(merged)?,
@@ -102,13 +100,23 @@ impl Replication {
         positions
     }
 
-    /// The age of the first operation in `(after, through]`. It is zero only if there is none. Unless the site `has_heard_peer`, that of
+    /// Whether this site's timestamps include the time for which all its nodes were down. One peer is no evidence, because it can have
+    /// restarted too. Reports are only in memory, so that of an absent site comes from a peer that has kept running.
+    fn knows_downtime(&self, leader: &Leader, positions: &[SitePosition]) -> bool {
+        let Some(own) = positions.get(self.shards.site.to_index()) else { return false };
+        let has_report = |peer: SiteId| positions.get(peer.to_index()).is_some_and(|each| each.site_count > 0);
+        self.is_verified()
+            || leader.streams.directive.borrow().is_verified
+            || self.shards.list_peer_sites().filter(|&peer| own.retirements.get(peer).is_none()).all(has_report)
+    }
+
+    /// The age of the first operation in `(after, through]`. It is zero only if there is none. Unless the site `knows_downtime`, that of
     /// an operation from before a restart of all nodes is unknown: their wall clocks can have omitted the downtime.
-    fn measure_age(&self, leader: &Leader, mut after: u64, through: u64, has_heard_peer: bool) -> Option<Duration> {
+    fn measure_age(&self, leader: &Leader, mut after: u64, through: u64, knows_downtime: bool) -> Option<Duration> {
         while after < through {
             let segment = read_segment(&leader.table, self.shards.site, after, through, 4096);
             if let Some(item) = segment.items.iter().find(|item| !item.is_merge_record) {
-                if !has_heard_peer && !self.is_verified() && item.timestamp <= leader.inherited_operation {
+                if !knows_downtime && item.timestamp <= leader.inherited_operation {
                     return None;
                 }
                 let (times, now) =

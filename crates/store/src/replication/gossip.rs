@@ -41,6 +41,8 @@ pub(crate) struct SiteReport {
 pub(crate) struct Gossip {
     reports: Vec<SiteReport>,
     last_contact: Vec<Duration>,
+    /// The time of the last message whose sender had not gone back to an older report, and the version of its report after that.
+    last_confirmations: Vec<(Duration, Epoch)>,
     stalls: BTreeMap<SiteId, Stall>,
     change_count: u64,
     /// The greatest version of the own report that another site has sent back.
@@ -66,8 +68,9 @@ impl Gossip {
     }
 
     /// The time since the last message of each site in this term, or else since the start of the term, as for the own site.
+    /// A restored site counts as silent until it has superseded its lost reports, because its messages do not confirm those.
     pub fn list_silence_times(&self, now: Duration) -> Vec<Duration> {
-        self.last_contact.iter().map(|&time| now - time).collect()
+        self.last_confirmations.iter().map(|&(time, _)| now - time).collect()
     }
 
     /// Whether `site` hears `origin`, directly or through any number of other sites.
@@ -194,6 +197,8 @@ impl Replication {
         let (mut gossip, site_count) = (self.gossip.borrow_mut(), self.shards.router.layout.sites.len());
         gossip.reports.resize(site_count, SiteReport::default());
         gossip.last_contact = vec![leader.runtime.get_monotonic_time(); site_count];
+        gossip.last_confirmations =
+            gossip.last_contact.iter().zip(&gossip.reports).map(|(&time, report)| (time, report.version)).collect();
         for peer in self.shards.list_peer_sites() {
             leader.spawn(self.clone().send_gossip(peer));
         }
@@ -254,8 +259,12 @@ impl Replication {
         reports: Vec<SiteReport>,
     ) -> Result<(), StoreError> {
         let gossip = &mut *self.gossip.borrow_mut();
-        *gossip.last_contact.get_mut(sender.to_index()).ok_or(StoreError::InvalidRequest)? =
-            leader.runtime.get_monotonic_time();
+        let (now, sender) = (leader.runtime.get_monotonic_time(), sender.to_index());
+        *gossip.last_contact.get_mut(sender).ok_or(StoreError::InvalidRequest)? = now;
+        // The known report can be newer than any message, if a third site forwards it sooner.
+        if let Some(report) = reports.get(sender).filter(|each| each.version >= gossip.last_confirmations[sender].1) {
+            gossip.last_confirmations[sender] = (now, report.version.max(gossip.reports[sender].version));
+        }
         for (index, (known, report)) in gossip.reports.iter_mut().zip(reports).enumerate() {
             if index == self.shards.site.to_index() {
                 gossip.echoed_version = gossip.echoed_version.max(report.version);

@@ -25,4 +25,4 @@ These used new seeds, `KNOWN_BUGS=1` and a debug build with the [write activitie
 | `sudden` | 4 | 3 | `sync` waited for the retired site |
 
 The mixed bytes were the fault of the load: an operation had outlasted its round, and wrote one file together with the next. They now take turns.
-The other two are known issues. By reading, `sync` takes each site for active if no site names the retirements within 2 s. The emptied file is not traced.
+The second is [fixed](../retirement/suffixed-link-is-emptied.md), and the third is a known issue. By reading, `sync` takes each site for active if no site names the retirements within 2 s.

@@ -81,13 +81,13 @@ impl History {
     }
 }
 
-/// The links of a file have the names that it has claimed. These are its `paths` with the names of those of its `entry_locations`
-/// that it has got in a name clash.
+/// The links of a file have the names that it has claimed. These are its ended `paths` with the names of those of its
+/// `entry_locations` that it has got in a name clash. Another link in the same directory can have outlasted them.
 fn list_suffixed_paths(paths: &[PathInterval], entry_locations: &[&Location]) -> Vec<PathInterval> {
     let is_unclaimed = |location: &&&Location| paths.iter().all(|path| path.components.last() != Some(**location));
     let find_path = |&location: &&Location| {
-        let path =
-            paths.iter().find(|path| path.components.last().is_some_and(|last| last.parent == location.parent))?;
+        let mut ended = paths.iter().filter(|path| path.until != PRESENT);
+        let path = ended.find(|path| path.components.last().is_some_and(|last| last.parent == location.parent))?;
         let components = [&path.components[..path.components.len() - 1], std::slice::from_ref(location)].concat();
         Some(PathInterval { components, ..*path })
     };

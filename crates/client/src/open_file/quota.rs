@@ -98,7 +98,7 @@ impl Buffer {
     /// The largest size that the quotas now allow, for a write of `length` bytes at `offset` or at the end. Fails if this site is
     /// not the writer of the fileset.
     pub async fn fetch_size_limit(&self, caller: &Caller, offset: Option<u64>, length: u64) -> Result<u64, Error> {
-        self.get_table().unlinked_ids.borrow_mut().extend(self.is_unlinked_writer().then_some(self.id));
+        self.register_unlinked_writer();
         let mut limit = self.request_size_limit(caller).await?;
         // The node counts only saved bytes, and only the node knows which files share a quota.
         let (other_growth, end) = (self.sum_other_growth(), offset.unwrap_or(self.editor.get_size()));
@@ -166,6 +166,13 @@ impl Buffer {
         self.shared.has_quota()
             && self.shared.get_attributes().link_count == 0
             && self.lock_state().handles.count_writers() > 0
+    }
+
+    /// Call when the buffer can have learnt that another client has removed its file.
+    pub fn register_unlinked_writer(&self) {
+        if self.is_unlinked_writer() {
+            self.get_table().unlinked_ids.borrow_mut().insert(self.id);
+        }
     }
 
     fn list_other_unlinked_files(&self) -> Vec<Rc<Self>> {

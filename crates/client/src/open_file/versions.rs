@@ -98,6 +98,7 @@ impl Buffer {
             self.lock_state().record_overwritten_base();
         }
         self.lock_state().observe_visible_version(visible.attributes);
+        self.register_unlinked_writer();
         *self.shared.lease_end.lock() = Duration::ZERO;
         drop(suspension);
         Ok(true)

@@ -19,7 +19,8 @@ a second without a mutation, and repeats that until a leader answers. That costs
 A first version also did that in a cluster of one site, which then became read-only after any restore under a running mount (`restore_redirects_open_handle`).
 
 **Remains.** If the client ends first, no other disk has a trace of the commit (`restored_shard_loses_write_of_ended_mount`,
-expected to fail). Only a commit that waits for a second shard would leave one, and it would fail whenever its shard runs alone. By reading the code, a reply
+expected to fail). Only a commit that waits for a second shard would leave one, and it would fail whenever its shard runs alone, against P1. In the case, every disk and process
+is in the same state as if the write had never been made, so no later check can tell the two apart. A mount that passed its receipts on before it exits would reach no leader there, and a killed one cannot wait. By reading the code, a reply
 has no receipt for rows that its leader has read from another shard.
 
 **Cost.** About 30 bytes in each reply, and one more command in the log for a mutation whose client has seen a new commit of another shard. A site without

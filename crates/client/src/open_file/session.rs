@@ -188,7 +188,10 @@ impl Session {
         while !self.watched_ids.borrow().is_empty() {
             let sent_at = client.get_runtime().get_monotonic_time();
             let Some(reply) = self.send_poll(&client, Some(self.received.get())).await else {
-                client.get_runtime().sleep_with_jitter(MAX_RETRY_DELAY).await;
+                // A poll that has waited can have ended because there is a new leader, which counts any delay as silence.
+                if client.get_runtime().get_monotonic_time() < sent_at + MAX_RETRY_DELAY {
+                    client.get_runtime().sleep_with_jitter(MAX_RETRY_DELAY).await;
+                }
                 continue;
             };
             if self.contact.lock().record_reply(sent_at, client.get_runtime().get_monotonic_time()) {

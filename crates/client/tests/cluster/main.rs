@@ -36,4 +36,5 @@ mod revival_access;
 mod revived_inodes;
 mod sites;
 mod truncation;
+mod watches;
 mod write_order;

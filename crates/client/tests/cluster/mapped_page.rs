@@ -4,10 +4,11 @@ use std::cell::{Cell, RefCell};
 use std::ops::Range;
 use std::rc::{Rc, Weak};
 use std::sync::Arc;
+use std::time::Duration;
 
 use pandofs_client::open_file::{InodeLock, PageCache};
 use pandofs_client::{Client, Error, File, Inode, OpenOptions};
-use pandofs_runtime::LocalBoxFuture;
+use pandofs_runtime::{LocalBoxFuture, SharedRuntime};
 use tokio::sync::Mutex;
 
 use crate::fixture::open_path;
@@ -20,6 +21,7 @@ pub struct Page {
     bytes: RefCell<Option<Vec<u8>>>,
     is_dirty: Cell<bool>,
     pub collection_count: Cell<usize>,
+    pub size_update_delay: RefCell<Option<(SharedRuntime, Duration)>>,
     pub inode_lock: Arc<Mutex<()>>,
 }
 
@@ -90,7 +92,10 @@ impl PageCache for Page {
     }
 
     fn update_size(&self) -> LocalBoxFuture<'_, ()> {
-        Box::pin(async {})
+        match &*self.size_update_delay.borrow() {
+            Some((runtime, delay)) => runtime.sleep(*delay),
+            None => Box::pin(async {}),
+        }
     }
 
     fn expire_attributes(&self) {}

@@ -122,8 +122,21 @@ impl FileLeader {
         author: Option<HolderId>,
         list_recalls: impl FnOnce(&Machine, Inode, Option<HolderId>) -> Vec<(HolderId, Sequence)>,
     ) -> Result<(), StoreError> {
-        self.wait_for_machine(|machine, now| machine.find_term_start_wait(inode, now)).await?;
+        self.wait_for_machine(Machine::find_term_start_wait).await?;
         self.wait_for_watchers(inode, author, list_recalls).await
+    }
+
+    /// The same for the commit that `author` has made at `timestamp`.
+    pub(super) async fn wait_for_commit_watchers(
+        &self,
+        inode: Inode,
+        author: HolderId,
+        timestamp: u64,
+    ) -> Result<(), StoreError> {
+        self.wait_for_machine(Machine::find_term_start_wait).await?;
+        self.handle_event(Event::Committed { inode, author, timestamp });
+        let recalls = self.get_machine().list_refreshes(inode, Some(author));
+        self.wait_for_machine(|machine, now| machine.find_commit_wait(inode, author, &recalls, now)).await
     }
 
     async fn wait_for_machine(&self, find_wait: impl Fn(&Machine, Duration) -> Option<Wait>) -> Result<(), StoreError> {

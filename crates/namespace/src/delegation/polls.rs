@@ -4,12 +4,12 @@ use std::rc::Rc;
 
 use pandofs_protocol::limits::MAX_REPORT_COUNT;
 use pandofs_protocol::timing::FILE_POLL_TIME;
-use pandofs_protocol::{BlockingHolder, ChangeToken, FilePoll, FileRecalls, FileReport, HolderId};
-use pandofs_store::{Interrupt, ReadView, StoreError};
+use pandofs_protocol::{BlockingHolder, ChangeToken, FilePoll, FileRecalls, FileReport, HolderId, Inode};
+use pandofs_store::StoreError;
 use pandofs_transport::ShardId;
 
 use super::leader::FileLeader;
-use super::machine::{Decision, Event, Machine, WatchRequest};
+use super::machine::{Decision, Event, WatchRequest};
 use crate::file::File;
 use crate::locks::get_file_lock;
 use crate::service::NamespaceService;
@@ -22,24 +22,30 @@ impl NamespaceService {
         let leader = self.state.file_leaders.get_leader(poll.shard)?;
         let deadline = leader.get_time() + FILE_POLL_TIME;
         leader.handle_event(Event::Polled(holder, poll.description.chars().take(MAX_DESCRIPTION_CHARACTERS).collect()));
-        let watches = Vec::from_iter(
-            poll.reports.iter().filter_map(|&report| apply_report(&leader, holder, poll.ticket, report)),
-        );
-        if watches.len() >= MAX_REPORT_COUNT {
+        let mut watch_count = 0;
+        for (request, known) in
+            poll.reports.iter().filter_map(|&report| apply_report(&leader, holder, poll.ticket, report))
+        {
+            let is_outdated = !self.is_token_current(poll.shard, request.inode, known)?;
+            leader.handle_event(Event::LateWatch { request, is_outdated });
+            watch_count += 1;
+        }
+        if watch_count >= MAX_REPORT_COUNT {
             leader.handle_event(Event::WatchesPending);
         }
+        if poll.received.is_some() {
+            leader.handle_event(Event::SessionReported(holder, poll.session));
+        }
         // A deposed leader must not keep a holder from the next one, which would count that time as silence.
-        if !watches.is_empty() || poll.received.is_some() {
-            let read_tokens =
-                |view: &mut ReadView| watches.iter().map(|(request, _)| read_token(view, request)).collect();
-            let tokens: Vec<_> = self.store.reads.read(poll.shard, read_tokens).await?;
-            for ((request, known), token) in watches.into_iter().zip(tokens) {
-                leader.handle_event(Event::LateWatch { request, is_outdated: token != Some(known) });
-            }
+        if watch_count > 0 || poll.received.is_some() {
+            self.store.reads.confirm_leadership(poll.shard).await?;
+            // The holder could not have been told of a recall meanwhile.
+            leader.handle_event(Event::Heard(holder));
         }
         for report in &poll.reports {
             if let &FileReport::Committed { inode } = report {
-                Box::pin(leader.wait_for_all_watchers(inode, Some(holder), Machine::list_commit_refreshes)).await?;
+                let timestamp = self.store.router.clock.get_highest_timestamp();
+                Box::pin(leader.wait_for_commit_watchers(inode, holder, timestamp)).await?;
             }
         }
         loop {
@@ -53,6 +59,13 @@ impl NamespaceService {
                 _ => return Ok(FileRecalls { session, recalls: Vec::new() }),
             }
         }
+    }
+
+    /// It waits for no change, because other commits would meanwhile miss the watches and the recalls of the poll.
+    fn is_token_current(&self, shard: ShardId, inode: Inode, known: ChangeToken) -> Result<bool, StoreError> {
+        let Ok(file) = File::load(inode, &mut &self.state.get_table(shard));
+        Ok(file.is_some_and(|file| known == file.get_attributes().into())
+            && !self.store.reads.has_pending_change(shard, get_file_lock(inode))?)
     }
 
     /// Those that have blocked others for longest.
@@ -107,9 +120,4 @@ fn apply_report(
     };
     leader.handle_event(event);
     None
-}
-
-fn read_token(view: &mut ReadView, request: &WatchRequest) -> Result<Option<ChangeToken>, Interrupt> {
-    view.wait_for_changes(get_file_lock(request.inode))?;
-    Ok(File::load(request.inode, view)?.map(|file| file.get_attributes().into()))
 }

@@ -89,7 +89,7 @@ impl NamespaceService {
             let machine = leader.get_machine();
             let recalls = machine.list_merge_refreshes(inode, holder);
             machine.is_mapped_by_other(inode, holder)
-                || !is_directory_inode(inode) && machine.find_term_start_wait(inode, leader.get_time()).is_some()
+                || !is_directory_inode(inode) && machine.find_term_start_wait(leader.get_time()).is_some()
                 || !recalls.is_empty() && machine.find_watcher_wait(&recalls, leader.get_time()).is_some()
         };
         let record_content = |inode| drop(leader.handle_event(Event::ContentSent(inode, holder)));
@@ -137,7 +137,7 @@ impl NamespaceService {
             let is_refresh = level == Some(AccessLevel::Committed)
                 && reader.is_some_and(|reader| machine.is_refreshing(inode, reader));
             !is_refresh
-                && (machine.find_term_start_wait(inode, leader.get_time()).is_some()
+                && (machine.find_term_start_wait(leader.get_time()).is_some()
                     || !machine.list_merge_refreshes(inode, reader).is_empty())
         };
         if needs_wait {
@@ -154,23 +154,23 @@ impl NamespaceService {
         author: Option<HolderId>,
         reply: &Reply,
     ) -> Result<(), StoreError> {
-        let (inodes, list_recalls): (_, fn(&Machine, _, _) -> _) = match reply {
-            Reply::Commits(CommitResult::Committed(files)) => {
-                (files.iter().flatten().map(|each| each.inode).collect(), Machine::list_commit_refreshes)
-            }
-            Reply::Attributes(attributes) if attributes.version.is_some() => {
-                (vec![attributes.inode], Machine::list_refreshes)
-            }
+        let (files, committer) = match reply {
+            Reply::Commits(CommitResult::Committed(files)) => (files.iter().flatten().collect(), author),
+            Reply::Attributes(attributes) if attributes.version.is_some() => (vec![attributes], None),
             &Reply::Removed(Some(RemovedLink { inode, remaining_link_count: 0 })) => {
                 return self.recall_unmoved_delegation(shard, author, inode).await.or(Err(StoreError::OutcomeUnknown));
             }
             _ => return Ok(()),
         };
-        for inode in inodes.into_iter().filter(|&inode| self.state.shards.get_home_shard(inode) == shard) {
+        for file in files.into_iter().filter(|file| self.state.shards.get_home_shard(file.inode) == shard) {
             let leader = self.state.file_leaders.get_leader(shard).or(Err(StoreError::OutcomeUnknown))?;
-            Box::pin(leader.wait_for_all_watchers(inode, author, list_recalls))
-                .await
-                .or(Err(StoreError::OutcomeUnknown))?;
+            let result = match committer.zip(file.version) {
+                Some((author, version)) => {
+                    Box::pin(leader.wait_for_commit_watchers(file.inode, author, version.time)).await
+                }
+                None => Box::pin(leader.wait_for_all_watchers(file.inode, author, Machine::list_refreshes)).await,
+            };
+            result.or(Err(StoreError::OutcomeUnknown))?;
         }
         Ok(())
     }

@@ -265,6 +265,25 @@ fn a_watcher_drops_its_pages_before_a_commit_and_is_refreshed_before_the_reply()
 }
 
 #[test]
+fn a_watch_that_is_reported_during_a_change_starts_at_once() {
+    run_test(1, async |cluster, session, inode, [writer, watcher, silent_watcher]| {
+        // It delays the proposal of the commit.
+        let grant = silent_watcher.try_acquire(AccessLevel::Read).await.unwrap();
+        writer.try_acquire(AccessLevel::Write).await.unwrap();
+        let report_watch = async {
+            cluster.simulation.sleep(Duration::from_millis(50)).await;
+            let (buffer, known) = (watcher.file.get().buffer, grant.visible.unwrap().attributes.into());
+            let report = FileReport::Watch { inode, buffer, known, has_pages: true };
+            let recalls = watcher.send_poll(vec![report], Some(Sequence::default())).await;
+            let kinds = Vec::from_iter(recalls.iter().map(|recall| recall.kind));
+            assert_eq!(kinds, [RecallKind::DropPages, RecallKind::Refresh]);
+            assert_eq!(read_text(&session, inode).await, "old");
+        };
+        join(writer.commit_text("new", Disposition::Keep), report_watch).await.0.unwrap();
+    });
+}
+
+#[test]
 fn a_commit_keeps_the_time_of_its_edit_unless_another_client_has_read_the_base() {
     run_test(1, async |cluster, session, inode, [writer, ..]| {
         writer.try_acquire(AccessLevel::Write).await.unwrap();

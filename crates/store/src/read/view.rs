@@ -104,6 +104,16 @@ impl Reads {
         if holders.is_empty() { Ok(()) } else { wait_for_prepared(&leader, holders).await }
     }
 
+    /// Whether [`ReadView::wait_for_changes`] would wait. It does not confirm the leadership of `shard`.
+    pub fn has_pending_change(&self, shard: ShardId, lock: LockId) -> Result<bool, StoreError> {
+        Ok(!self.shards.get_leader(shard)?.list_changing_holders(lock).is_empty())
+    }
+
+    /// Succeeds only if no other node has led `shard` between the start of this term and the call.
+    pub async fn confirm_leadership(&self, shard: ShardId) -> Result<(), StoreError> {
+        self.shards.get_leader(shard)?.confirm_leadership().await
+    }
+
     /// Runs `body` once and at once. That is linearizable if the client has asked for it within a lease of `session`.
     /// Returns `None` if this leader does not know `session`, or if `body` has read a row that is being changed.
     pub fn read_under_lease<T>(

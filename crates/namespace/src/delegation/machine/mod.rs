@@ -34,6 +34,8 @@ pub(super) enum Signal {
     File(Inode),
     /// The locks of the file or their queue have changed.
     Locks(Inode),
+    /// A watcher of the previous leader has finished its reports.
+    Reports,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -87,6 +89,8 @@ pub(super) enum Event {
     },
     /// A holder has more watches to report than its poll could carry.
     WatchesPending,
+    /// A poll that waits for recalls has named this session. A holder reports its watches once it knows the current one.
+    SessionReported(HolderId, Option<Sequence>),
     Unwatch {
         holder: HolderId,
         buffer: BufferId,
@@ -121,6 +125,12 @@ pub(super) enum Event {
         lock: LockId,
         author: Option<HolderId>,
         changes_content: bool,
+    },
+    /// The reply to a commit starts to wait. `timestamp` orders the commits that were announced in an earlier term.
+    Committed {
+        inode: Inode,
+        author: HolderId,
+        timestamp: u64,
     },
     RowApplied(Inode, Option<DelegationRow>),
     /// Must follow each [`Decision::ChangeRows`], for each file.
@@ -159,6 +169,8 @@ pub(super) struct Machine {
     timeouts: LeaderTimeouts,
     /// Until when the watchers of the previous leader can still report.
     report_deadline: Duration,
+    /// The same for each holder that has reached this leader in that time, and has yet to report.
+    holder_report_deadlines: BTreeMap<HolderId, Duration>,
     sessions: Sessions,
     watches: Watches,
     files: BTreeMap<Inode, FileState>,
@@ -173,7 +185,14 @@ impl Machine {
             files.insert(inode, FileState::inherit_row(inode, row));
         }
         let report_deadline = if term > 1 { timeouts.watcher } else { Duration::ZERO };
-        Self { timeouts, report_deadline, sessions, watches: Watches::default(), files }
+        Self {
+            timeouts,
+            report_deadline,
+            holder_report_deadlines: BTreeMap::new(),
+            sessions,
+            watches: Watches::default(),
+            files,
+        }
     }
 
     pub fn handle_event(&mut self, event: Event, now: Duration) -> Actions {
@@ -210,10 +229,16 @@ impl Machine {
                     self.watches.recall_late_watch(request, is_outdated, &mut self.sessions, context);
                 }
             }
-            Event::WatchesPending if context.now < self.report_deadline => {
-                self.report_deadline = self.report_deadline.max(WRITE_LEASE.min(context.now + self.timeouts.watcher));
+            Event::WatchesPending => {
+                self.report_deadline = self.report_deadline.max(self.extend_report_deadline(context.now));
             }
-            Event::WatchesPending => {}
+            Event::SessionReported(holder, session) if session != Some(self.get_session(holder)) => {
+                let deadline = self.extend_report_deadline(context.now);
+                self.holder_report_deadlines.extend((context.now < deadline).then_some((holder, deadline)));
+            }
+            Event::SessionReported(holder, _) => {
+                context.signals.extend(self.holder_report_deadlines.remove(&holder).map(|_| Signal::Reports));
+            }
             Event::Unwatch { holder, buffer, ticket } => self.watches.remove_watch(holder, buffer, ticket),
             Event::Cancel { inode, holder, ticket } => {
                 self.sessions.cancel_ticket(holder, ticket, context.now);
@@ -270,6 +295,9 @@ impl Machine {
                     }
                 }
             }
+            Event::Committed { inode, author, timestamp } => {
+                self.watches.record_inherited_commit(inode, author, timestamp, context);
+            }
             Event::RowApplied(inode, row) => {
                 let is_new_epoch = self.get_row(inode).map(|row| row.epoch) != row.map(|row| row.epoch);
                 if let Some(DelegationRow { holder, buffer, may_map, .. }) = row.filter(|_| is_new_epoch) {
@@ -285,6 +313,15 @@ impl Machine {
             Event::Sweep => return Decision::ChangeRows(self.sweep_state(context)),
         }
         Decision::Proceed
+    }
+
+    fn get_report_deadline(&self) -> Duration {
+        self.holder_report_deadlines.values().copied().fold(self.report_deadline, Duration::max)
+    }
+
+    /// The deadline of a report that is announced at `now`. It is zero once the wait for reports has ended.
+    fn extend_report_deadline(&self, now: Duration) -> Duration {
+        if now < self.get_report_deadline() { WRITE_LEASE.min(now + self.timeouts.watcher) } else { Duration::ZERO }
     }
 
     fn refresh_watcher(&mut self, inode: Inode, holder: HolderId, is_merge: bool, context: &mut Context) {
@@ -376,18 +413,11 @@ impl Machine {
         self.watches.list_refreshes(inode, false).filter(|&(holder, _)| Some(holder) != author).collect()
     }
 
-    /// The same for a commit. A later committer has the version, and can be waiting for a refresh of `author`.
-    pub fn list_commit_refreshes(&self, inode: Inode, author: Option<HolderId>) -> Vec<(HolderId, Sequence)> {
-        let (mut recalls, committers) =
-            (self.list_refreshes(inode, author), self.watches.list_later_committers(inode, author));
-        recalls.retain(|(holder, _)| !committers.contains(holder));
-        recalls
-    }
-
     /// The watchers of the previous leader have been silent since the start of the term. Until they count as stopped, they can
-    /// still report a watch of `inode`.
-    pub fn find_term_start_wait(&self, inode: Inode, now: Duration) -> Option<Wait> {
-        (now < self.report_deadline).then_some(Wait { signal: Signal::File(inode), deadline: self.report_deadline })
+    /// still report a watch.
+    pub fn find_term_start_wait(&self, now: Duration) -> Option<Wait> {
+        let deadline = self.get_report_deadline();
+        (now < deadline).then_some(Wait { signal: Signal::Reports, deadline })
     }
 
     /// The recalls for which a reply waits that shows `inode` to `reader`. A merge has no reply that could wait instead.
@@ -406,6 +436,19 @@ impl Machine {
             let deadline = self.sessions.get_service_deadline(holder, sequence, self.timeouts.watcher)?;
             (now < deadline).then_some(Wait { signal: Signal::Served(holder), deadline })
         })
+    }
+
+    /// The same for a commit by `author`. A later committer has the version, and can be waiting for a refresh of `author`.
+    pub fn find_commit_wait(
+        &self,
+        inode: Inode,
+        author: HolderId,
+        recalls: &[(HolderId, Sequence)],
+        now: Duration,
+    ) -> Option<Wait> {
+        let committers = self.watches.list_later_committers(inode, author);
+        let mut awaited_recalls = recalls.iter().filter(|(holder, _)| !committers.contains(holder));
+        awaited_recalls.find_map(|&recall| self.find_watcher_wait(&[recall], now))
     }
 
     /// When the other shards should probe `holder`, for which a call waits. A running watcher is heard more often.

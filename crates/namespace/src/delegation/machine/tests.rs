@@ -282,7 +282,21 @@ fn a_new_leader_waits_while_a_holder_keeps_reporting_watches() {
     for (milliseconds, expected) in [(200, Some(450)), (400, Some(650)), (650, None)] {
         fixture.now = Duration::from_millis(milliseconds);
         fixture.send_event(Event::WatchesPending);
-        let wait = fixture.machine.find_term_start_wait(FILE, fixture.now);
+        let wait = fixture.machine.find_term_start_wait(fixture.now);
+        assert_eq!(wait.map(|wait| wait.deadline.as_millis()), expected);
+    }
+}
+
+#[test]
+fn a_new_leader_waits_for_the_report_of_a_holder_that_has_reached_it_in_time() {
+    let mut fixture =
+        Fixture { machine: Machine::new(2, LeaderTimeouts::default(), [].into_iter()), now: Duration::ZERO };
+    for (milliseconds, knows_session, expected) in [(240, false, Some(490)), (300, true, None), (310, false, None)] {
+        fixture.now = Duration::from_millis(milliseconds);
+        fixture.send_event(Event::Polled(HOLDER, String::new()));
+        let session = knows_session.then(|| fixture.machine.get_session(HOLDER));
+        fixture.send_event(Event::SessionReported(HOLDER, session));
+        let wait = fixture.machine.find_term_start_wait(fixture.now);
         assert_eq!(wait.map(|wait| wait.deadline.as_millis()), expected);
     }
 }

@@ -7,7 +7,7 @@ use pandofs_runtime::HashMap;
 use pandofs_store::LockId;
 
 use super::sessions::Sessions;
-use super::{Context, WatchRequest};
+use super::{Context, Signal, WatchRequest};
 use crate::locks::get_file_lock;
 
 type Watcher = (HolderId, BufferId);
@@ -177,10 +177,20 @@ impl Watches {
         }
     }
 
+    /// Orders a commit that this leader has not announced before all that it has.
+    pub fn record_inherited_commit(&mut self, inode: Inode, author: HolderId, timestamp: u64, context: &mut Context) {
+        for (_, watch) in
+            self.list_watches_mut(inode).filter(|(watcher, watch)| watcher.0 == author && watch.committed_at.term == 0)
+        {
+            watch.committed_at.counter = timestamp;
+            context.signals.push(Signal::Served(author));
+        }
+    }
+
     /// The holders that have committed `inode` after the last commit of `author`.
-    pub fn list_later_committers(&self, inode: Inode, author: Option<HolderId>) -> Vec<HolderId> {
+    pub fn list_later_committers(&self, inode: Inode, author: HolderId) -> Vec<HolderId> {
         let commits = || self.list_watches(inode).map(|((holder, _), watch)| (holder, watch.committed_at));
-        let own = commits().filter(|&(holder, _)| Some(holder) == author).map(|(_, sequence)| sequence).max();
+        let own = commits().filter(|&(holder, _)| holder == author).map(|(_, sequence)| sequence).max();
         let is_later = |sequence| own.is_some_and(|own| own != Sequence::default() && sequence > own);
         commits().filter(|&(_, sequence)| is_later(sequence)).map(|(holder, _)| holder).collect()
     }

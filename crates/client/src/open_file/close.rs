@@ -40,7 +40,9 @@ impl File {
         let _activity = self.is_writable().then(|| self.buffer.start_activity(Activity::Close));
         self.record_event(HandleEvent::StartedClose);
         // A read-only handle neither waits for the edits of other handles nor reports their errors.
-        let save = async { if self.is_writable() { self.save_edits(&caller, true).await } else { Ok(()) } };
+        let save = async {
+            if self.is_writable() { self.buffer.save_for_close(&caller.client, self.id).await } else { Ok(()) }
+        };
         let (released, saved) = self.client.run_in_turn(self.release_owner(owner), save).await;
         self.buffer.prepare_restoration().await;
         released.and(saved)
@@ -90,14 +92,7 @@ impl File {
         let (unlock, activity) =
             (self.start_handle_unlock(), is_writable.then(|| buffer.start_activity(Activity::Close)));
         Some(self.client.run_detached(async move {
-            let save = async {
-                if is_writable {
-                    let saved = buffer.save_edits(&caller.client, true).await;
-                    saved.and(buffer.lock_state().check_handle_not_fenced(id))
-                } else {
-                    Ok(())
-                }
-            };
+            let save = async { if is_writable { buffer.save_for_close(&caller.client, id).await } else { Ok(()) } };
             let (released, saved) = caller.client.run_in_turn(unlock, save).await;
             if reports_error && released.and(saved).is_err() {
                 buffer.record_reported_error(&caller.client, id);
@@ -122,6 +117,16 @@ impl Buffer {
     pub async fn save_edits(self: &Rc<Self>, client: &Client, collects_stores: bool) -> Result<(), Error> {
         // The caller can have the inode lock, so nobody may wait for that.
         self.clear_appender();
+        self.commit_edits(client, collects_stores).await
+    }
+
+    /// A `close` does not have the inode lock, so it can wait for the end of another thread's append.
+    async fn save_for_close(self: &Rc<Self>, client: &Client, id: HandleId) -> Result<(), Error> {
+        let result = self.commit_edits(client, true).await;
+        self.lock_state().check_handle_not_fenced(id).and(result)
+    }
+
+    async fn commit_edits(self: &Rc<Self>, client: &Client, collects_stores: bool) -> Result<(), Error> {
         if self.lock_state().get_linkage() == Linkage::Private {
             // A merge can have given the file a name again.
             Box::pin(self.check_location(client)).await?;

@@ -4,7 +4,7 @@ use std::cell::Cell;
 use std::time::Duration;
 
 use futures_util::future::{join, join_all};
-use pandofs_client::{Client, Error, Inode, LeasePolicy, OpenOptions};
+use pandofs_client::{Client, Error, Inode, LeasePolicy, OpenOptions, ThreadId};
 use pandofs_protocol::timing::{MAP_LEASE, WRITE_LEASE};
 use pandofs_transport::NodeId;
 
@@ -221,6 +221,27 @@ fn a_recall_does_not_separate_the_parts_of_an_append() {
             assert_eq!(other.read_file(b"f").await.unwrap(), "+()-");
         });
     }
+}
+
+#[test]
+fn the_close_of_another_thread_saves_no_part_of_an_append() {
+    run_test(6, async |fixture| {
+        let (client, other, part) = (fixture.create_client(AUSTIN), fixture.create_client(AUSTIN), [b'a'; 256]);
+        client.write_file(b"f", b"").await.unwrap();
+        let MappedFile { file, page } =
+            MappedFile::open(&client.with_thread(ThreadId(1)), "f", OpenOptions::WRITE).await;
+        let closed_file = open_path(&client.with_thread(ThreadId(2)), "f", OpenOptions::WRITE).await;
+        let inode_lock = page.inode_lock.lock().await;
+        file.append(&part).await.unwrap();
+        let append_last_part = async {
+            fixture.sleep(SECOND).await;
+            assert_eq!(other.read_file(b"f").await.unwrap().len(), 0);
+            file.append(&part).await.unwrap();
+            drop(inode_lock);
+        };
+        join(closed_file.close_descriptor(LOCK.owner), append_last_part).await.0.unwrap();
+        assert_eq!(other.read_file(b"f").await.unwrap().len(), 2 * part.len());
+    });
 }
 
 #[test]

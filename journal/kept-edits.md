@@ -24,8 +24,7 @@ unless its caller has been killed. An overwrite whose `close` call has failed [b
 
 ## What remains
 
-A stalled file does not delay the changes of other users, so their markers can precede it (`marker_of_other_user_precedes_stalled_edit`, expected to fail).
-Delaying them would bring back `unsavable_file_fails_other_users`.
+A stalled file delays another user only [within its job](bugs/open-files/marker-of-other-user-precedes-stalled-edit.md), and only if that user may read it. Other markers can precede it.
 
 A dropped edit fails one change of its job, not all: no later event could end the failures, and a login would stay unusable. So a
 script that ignores that error goes on. Kept edits are in memory, and end if the mount's process is [killed](bugs/open-files/ending-mount-drops-kept-edits.md).

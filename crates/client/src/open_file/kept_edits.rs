@@ -14,7 +14,7 @@ use super::buffer::{Activity, Buffer};
 use super::jobs::Jobs;
 use super::state::{EditBatch, HandleId, Job, Linkage};
 use crate::error::expect_reply;
-use crate::{Client, Error, FileKind, Inode};
+use crate::{AccessMask, Client, Credentials, Error, FileKind, Inode};
 
 /// The source of a rename or a link. Its new name must not precede its kept edits, whichever job has made them.
 #[derive(Clone, Copy)]
@@ -83,6 +83,13 @@ impl Buffer {
         let state = self.lock_state();
         let batches = state.iter_batches().filter(|batch| state.is_savable() && !batch.uninformed_handles.is_empty());
         batches.flat_map(|batch| &batch.jobs).copied().filter(Job::is_caller).collect()
+    }
+
+    /// Whether one of `jobs` takes the savable edits for accepted, and `user` may read them.
+    pub fn is_relied_on_by(&self, jobs: &Jobs, user: &Credentials) -> bool {
+        let ownership = self.lock_state().get_base().get_ownership();
+        user.has_access(ownership, FileKind::Regular, AccessMask::READ)
+            && !self.list_uninformed_jobs().is_disjoint(jobs)
     }
 
     pub fn record_dropped_edits(&self, jobs: Jobs, error: Error) {

@@ -5,7 +5,8 @@
 //! group of sessions has one.
 //!
 //! A file is *stalled* if its commit has failed or is slow. It then delays only the changes of the users who have had it open
-//! since its edits, and *blocks* their later edits of other files. A *probe* tests whether it can be saved again.
+//! since its edits, or who belong to its job and may read it. It also *blocks* their later edits of other files. A *probe* tests
+//! whether it can be saved again.
 
 use std::rc::Rc;
 use std::time::Duration;
@@ -166,6 +167,8 @@ struct DirtyFile {
     is_limited_to_jobs: bool,
     /// Whether that exempts the job of the caller.
     is_caller_exempt: bool,
+    /// Whether the file is stalled, and the caller [can rely](Buffer::is_relied_on_by) on its edits.
+    has_relying_caller: bool,
 }
 
 impl DirtyFile {
@@ -173,6 +176,8 @@ impl DirtyFile {
         let error = buffer.lock_state().find_error_since(0);
         let is_limited_to_jobs = error.is_some_and(|error| !error.is_transient()) && buffer.has_kept_edits();
         let is_caller_exempt = is_limited_to_jobs && !buffer.list_uninformed_jobs().contains(&caller.find_job());
+        let is_stalled = buffer.lock_state().is_stalled();
+        let has_relying_caller = is_stalled && buffer.is_relied_on_by(&[caller.find_job()].into(), &caller.credentials);
         let state = buffer.lock_state();
         let (first, last) = (state.iter_batches().next()?, state.get_last_batch()?);
         Some(Self {
@@ -180,10 +185,11 @@ impl DirtyFile {
             first_number: first.first_number,
             last_number: last.last_number,
             writer_uid: last.writer.uid,
-            is_stalled: state.is_stalled(),
+            is_stalled,
             error,
             is_limited_to_jobs,
             is_caller_exempt,
+            has_relying_caller,
         })
     }
 
@@ -195,7 +201,7 @@ impl DirtyFile {
     }
 
     fn delays_change(&self, uid: u32) -> bool {
-        !self.is_caller_exempt && self.delays_user(uid)
+        !self.is_caller_exempt && self.delays_user(uid) || self.has_relying_caller
     }
 
     fn blocks(&self, other: &Self) -> bool {
@@ -204,9 +210,12 @@ impl DirtyFile {
             other.buffer.editor.get_size() == 0
                 || self.buffer.list_uninformed_jobs().is_disjoint(&other.buffer.list_uninformed_jobs())
         };
+        let is_relied_on = || {
+            let (jobs, writer) = (other.buffer.list_uninformed_jobs(), other.buffer.get_writer());
+            other.buffer.editor.get_size() > 0 && self.buffer.is_relied_on_by(&jobs, &writer.credentials)
+        };
         self.first_number < other.last_number
-            && self.delays_user(other.writer_uid)
-            && !(self.is_limited_to_jobs && is_exempt())
+            && (self.delays_user(other.writer_uid) && !(self.is_limited_to_jobs && is_exempt()) || is_relied_on())
     }
 }
 

@@ -29,8 +29,8 @@ use crate::{Client, Error, FileLock, LockOwner, LockRange, NamespaceError};
 pub(super) struct Release {
     pub handle: HandleId,
     pub ranges: Vec<(LockOwner, LockRange)>,
-    /// Whether `handle` stays open, and so can keep [deferred locks](super::deferred_releases).
-    pub is_deferrable: bool,
+    /// Whether the mappings of `handle` have ended, so that they need no [deferred release](super::deferred_releases).
+    pub ends_handle: bool,
 }
 
 impl File {
@@ -170,7 +170,7 @@ impl File {
             let has_edits = self.is_writable() && self.buffer.lock_state().is_dirty();
             return if has_edits { self.buffer.check_not_fenced() } else { Ok(()) };
         }
-        self.start_unlock(true, move |_| vec![(owner, range)]).await?;
+        self.start_unlock(false, move |_| vec![(owner, range)]).await?;
         self.buffer.prepare_restoration().await;
         Ok(())
     }
@@ -202,19 +202,19 @@ impl File {
         let id = self.id;
         let list_ranges =
             move |group: &LockGroup| group.list_handle_locks(id).iter().map(|lock| (lock.owner, lock.range)).collect();
-        let unlock = self.has_locks().then(|| self.start_unlock(false, list_ranges));
+        let unlock = self.has_locks().then(|| self.start_unlock(true, list_ranges));
         async move { if let Some(unlock) = unlock { unlock.await } else { Ok(()) } }
     }
 
     /// `list_ranges` runs after all earlier changes.
-    fn start_unlock<F>(&self, is_deferrable: bool, list_ranges: F) -> impl Future<Output = Result<(), Error>> + use<F>
+    fn start_unlock<F>(&self, ends_handle: bool, list_ranges: F) -> impl Future<Output = Result<(), Error>> + use<F>
     where
         F: FnOnce(&LockGroup) -> Vec<(LockOwner, LockRange)> + 'static,
     {
         let (buffer, client, (sender, receiver)) = (self.buffer.clone(), self.get_caller().client, oneshot::channel());
         let (runtime, shard, id) = (client.get_runtime().clone(), client.get_home_shard(buffer.get_inode()), self.id);
         self.start_change(async move |group| {
-            let release = Release { handle: id, ranges: list_ranges(group), is_deferrable };
+            let release = Release { handle: id, ranges: list_ranges(group), ends_handle };
             let _ = sender.send(buffer.release_ranges(&client, release).await);
         });
         let timeout = self.client.get_call_timeout();
@@ -289,7 +289,7 @@ impl Buffer {
         if !held.0.iter().any(|lock| lock.is_exclusive) {
             self.get_locks().exclusive_lock_number.set(self.shared.counter.allocate_number());
         } else if held.is_downgraded_by(&lock) {
-            let release = Release { handle, ranges: vec![(lock.owner, lock.range)], is_deferrable: true };
+            let release = Release { handle, ranges: vec![(lock.owner, lock.range)], ends_handle: false };
             self.commit_or_fence(&caller.client, &release).await?;
         }
         self.check_not_fenced()?;

@@ -113,7 +113,7 @@ fn a_mapped_file_stays_locked_for_other_clients_until_the_edits_are_saved() {
         let local_file = open_path(&other_job, "lock", OpenOptions::READ).await;
         let local_lock = FileLock { owner: LockOwner::Flock(2), ..LOCK };
         local_file.try_lock(local_lock).await.unwrap();
-        local_file.release_owner(local_lock.owner).await.unwrap();
+        local_file.close().await.unwrap();
         let successor = fixture.create_client(AUSTIN);
         let remote_file = open_path(&successor, "lock", OpenOptions::READ).await;
         for _ in 0..2 {
@@ -129,7 +129,7 @@ fn a_mapped_file_stays_locked_for_other_clients_until_the_edits_are_saved() {
 }
 
 #[test]
-fn a_deferred_release_ends_with_its_handle() {
+fn a_deferred_release_ends_with_the_last_mapping() {
     run_test(7, async |fixture| {
         let [job, _] = start_jobs(&fixture, ["lock", "ledger"]).await;
         let (mapping, ledger) = defer_release(&job, &generate_content(100_000)).await;

@@ -349,8 +349,8 @@ impl Handles {
         self.handles.values().any(|handle| handle.is_mappable)
     }
 
-    pub fn has_used_mapping(&self) -> bool {
-        self.handles.values().any(|handle| handle.is_mappable && handle.uses_pages)
+    pub fn has_used_mapping(&self, ignored_id: Option<HandleId>) -> bool {
+        self.handles.iter().any(|(&id, handle)| Some(id) != ignored_id && handle.is_mappable && handle.uses_pages)
     }
 
     pub fn has_executor(&self) -> bool {

@@ -28,6 +28,21 @@ The first version also restricted what a writer had itself taken out of the priv
 if the writer's site has moved that directory out of the same parent. The rule for lost moves then decides.
 A model tester found [the same for a `chmod`, for a third site's calls and for unions](bugs/merges/concurrent-openings-restrict-public-files.md).
 
+## Overlapping copies
+
+`cp -a` and `tar` create a directory with mode 700, and open it at their end. If two sites do that, the files that the slower one writes while the faster one opens the directory
+cannot be told from secrets. Only its own later `chmod` shows that they are public, so it must be able to undo what the merge has done.
+
+| Option | Verdict |
+|---|---|
+| Ignore the barrier of a member that still has the mode of its `mkdir` | Not built. It publishes the secrets of two sites that have each created a private directory |
+| The writer's `chmod` of the directory lifts the restrictions of the files | Not built. It needs a row for each file without an end of life. And it widens a file that its user has seen with mode 600, and may have relied on |
+| Restrict any opened directory instead of the files | Not built. Nobody lifts that after a plain `chmod`, so it locks users out of what was published on purpose |
+| **Restrict a union, if the writer sees it and has yet to open its own member** | Chosen. The union would have stayed private anyway, had the opening come before the merge of that member |
+
+The restriction has the write as its only cause. Each `chmod` of a union lists its own timestamp as an observed cause, so it lifts those of its site in any order of delivery. Release 0.4.0 merges both operations alike.
+As that lift is no opening that anybody checks, a union's restriction is no barrier for the writes of other sites: those are restricted as files.
+
 ## Cost
 
 Not measured. By the code:
@@ -41,8 +56,11 @@ Not measured. By the code:
 
 - Other sites show the file until the restriction arrives. That takes a round trip, or as long as the site of the opening is cut off (`write_is_public_until_opening_site_merges_it`).
   If that site is retired first, nobody restricts the file. The second option would close this. In exactly that state the logs are not trimmed, so only its cost stands in the way.
-- A writer's own opening cannot lift the restriction of a write that an earlier cut has brought (`overlapping_copy_restricts_public_file`).
-- By reading: a concurrent opening does not count while another site's narrowing of that directory is unstable. Nor does an equal move that is older than this site's and came in an earlier cut. Both err on the safe side.
+  A `FormerAccess` row for each merged opening would close only the order in which the opening arrives first, and each site would add its own errors on the safe side. Neither was built.
+- A writer's own opening cannot lift the restriction of a file that an earlier cut has brought. That concerns a copy into a directory that only one site has created, and a writer that had yet to merge the union.
+  Until that opening, the state equals that of a secret in a directory that another site opens.
+- A site that has opened a union, and then writes there while another site's write restricts it, does not count as having seen it private. Otherwise the job that follows the faster copy would get private files.
+- By reading: a concurrent opening does not count while another site's narrowing of that directory is unstable, or its other change of the access was so at the opening. Nor does an equal move that is older than this site's and came in an earlier cut. Both err on the safe side.
 - Edits that are saved after their site has merged the opening have observed it.
 - An opening that commits while a merge is past its check acts as if it had followed that merge.
 - A directory that its site has moved twice counts as seen in both former parents, which errs on the safe side.

@@ -135,6 +135,12 @@ pub struct ObservedOwnership {
     pub(crate) excluded_copies: Vec<Inode>,
 }
 
+impl ObservedOwnership {
+    pub(crate) fn add_restriction_cause(&mut self, cause: Timestamp) {
+        self.ids.push(AssignmentId { priority: Priority::Assigned(cause), kind: AssignmentKind::Restriction });
+    }
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 struct Assignment {
     id: AssignmentId,
@@ -228,9 +234,14 @@ impl AccessRegister {
 
     /// The value of a union with these `members`, oldest first. It gives nobody access that one of them denies.
     pub fn combine_members<'a>(members: impl Iterator<Item = &'a Self> + Clone) -> Ownership {
-        let combined = combine_strictly(members.clone().filter_map(|each| each.resolve_member(members.clone())));
-        let value = combined.map(|each| each.value).unwrap_or_default();
+        let value = Self::combine_unrestricted_members(members.clone());
         members.fold(value, |value, member| member.restrictions.restrict_ownership(value))
+    }
+
+    /// [`Self::combine_members`] without their [`Restrictions`].
+    pub fn combine_unrestricted_members<'a>(members: impl Iterator<Item = &'a Self> + Clone) -> Ownership {
+        let combined = combine_strictly(members.clone().filter_map(|each| each.resolve_member(members.clone())));
+        combined.map(|each| each.value).unwrap_or_default()
     }
 
     /// The timestamp of the newest current assignment of `members` that gives other access than their union does.
@@ -307,6 +318,19 @@ impl AccessRegister {
         &self,
     ) -> impl Iterator<Item = (Option<Timestamp>, Ownership, AssignmentKind, IdChanges)> {
         self.list_current().map(|each| (each.id.priority.get_timestamp(), each.value, each.id.kind, each.id_changes))
+    }
+
+    /// The timestamp of the newest `chmod`, `chown` or `chgrp` of `site`, even if that is superseded.
+    pub fn find_last_call(&self, site: SiteId) -> Option<Timestamp> {
+        self.assignments.iter().find(|each| each.id.get_slot() == (Some(site), true))?.id.priority.get_timestamp()
+    }
+
+    /// The sites of the calls and restrictions that give the value, and that a concurrent assignment can have failed to observe.
+    /// Every such assignment has observed the calls before `horizon`.
+    pub fn list_unstable_sites(&self, horizon: u64) -> impl Iterator<Item = SiteId> {
+        let calls = self.list_current().filter(|each| each.id.kind != AssignmentKind::Initial);
+        let calls = calls.filter_map(|each| each.id.priority.get_timestamp()).filter(move |each| each.time >= horizon);
+        calls.chain(self.restrictions.list_causes()).map(|each| each.origin)
     }
 
     /// The timestamp of the newest current assignment that differs from the value, if concurrent ones disagree. Otherwise

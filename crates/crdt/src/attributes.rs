@@ -129,6 +129,11 @@ impl AttributeUpdate {
             .map(|new| current.observe_assignments(current.classify_owner(shown.uid, new.uid), shown, new));
         self
     }
+
+    /// Makes an assignment lift the causes of restrictions that its own site has up to `timestamp`, even those that it has not observed.
+    pub fn lift_own_causes(&mut self, timestamp: Timestamp) {
+        self.observed_ownership.iter_mut().for_each(|observed| observed.add_restriction_cause(timestamp));
+    }
 }
 
 /// The first two variants are the encoding of an `Option`, which data directory version 1 stores.

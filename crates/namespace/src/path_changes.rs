@@ -89,11 +89,15 @@ pub(crate) fn write_path_change(key: PathChangeKey, check_state: CheckState, wri
 }
 
 /// What a site that has not merged a change of a directory's access sees.
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub struct FormerAccess {
     pub ownership: Ownership,
     /// Whether the change has let further users search the directory.
     pub is_opening: bool,
+    /// `ownership` without the restrictions.
+    pub assigned: Ownership,
+    /// See [`pandofs_crdt::AccessRegister::list_unstable_sites`].
+    pub unstable_sites: Box<[SiteId]>,
 }
 
 /// Whether one of `origins` can have yet to observe a stored change.
@@ -117,7 +121,7 @@ pub(crate) struct PathChangeIndex {
     /// All rows that are [`CheckState::Exposing`], by their site.
     exposing: BTreeMap<SiteId, BTreeSet<PathChangeKey>>,
     /// By directory and time.
-    former_accesses: BTreeMap<(Inode, u64), (Timestamp, Ownership)>,
+    former_accesses: BTreeMap<(Inode, u64), (Timestamp, FormerAccess)>,
     /// That of the newest [`FormerAccess::is_opening`], even if its row is purged.
     last_opening_time: u64,
 }
@@ -125,10 +129,11 @@ pub(crate) struct PathChangeIndex {
 impl PathChangeIndex {
     pub fn mirror_row(&mut self, key: &RowKey, value: Option<&[u8]>) {
         if let &RowKey::FormerAccess { timestamp, directory } = key {
-            match value.map(decode_stored) {
-                Some(FormerAccess { ownership, is_opening }) => {
-                    self.former_accesses.insert((directory, timestamp.time), (timestamp, ownership));
-                    self.last_opening_time = self.last_opening_time.max(if is_opening { timestamp.time } else { 0 });
+            match value.map(decode_stored::<FormerAccess>) {
+                Some(access) => {
+                    self.last_opening_time =
+                        self.last_opening_time.max(if access.is_opening { timestamp.time } else { 0 });
+                    self.former_accesses.insert((directory, timestamp.time), (timestamp, access));
                 }
                 None => drop(self.former_accesses.remove(&(directory, timestamp.time))),
             }
@@ -146,10 +151,10 @@ impl PathChangeIndex {
         }
     }
 
-    /// The first local change of the access of `directory` after `time`, and the ownership before it.
-    pub fn find_former_access(&self, directory: Inode, time: u64) -> Option<(Timestamp, Ownership)> {
+    /// The first local change of the access of `directory` after `time`, and the access before it.
+    pub fn find_former_access(&self, directory: Inode, time: u64) -> Option<&(Timestamp, FormerAccess)> {
         let mut rows = self.former_accesses.range((directory, time.checked_add(1)?)..=(directory, u64::MAX));
-        rows.next().map(|(_, row)| *row)
+        rows.next().map(|(_, row)| row)
     }
 
     /// The time of the newest opening of `site`, which is the local one, among the changes of access and the checked departures.

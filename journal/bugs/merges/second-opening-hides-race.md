@@ -1,14 +1,19 @@
-# A second opening hides the race of a private write
+# A second opening hid the race of a private write
 
-Found by a model tester. **Open.** The causes come from reading `namespace/src/merge/openings.rs`. Each race takes three sites, and leaves a file with mode 644 that was written in a private directory.
+**Found by** a model tester. Each race takes three sites, and left a file with mode 644 that was written in a private directory. 0.4.0 publishes every write that races an opening.
 
-| Case | Cause |
+**Cause.** The site of an opening rebuilds the path that the writer has seen, and took three shortcuts. The last two came from [the fix of concurrent openings](concurrent-openings-restrict-public-files.md).
+
+| Case | Shortcut |
 |---|---|
-| `new_union_hides_race_with_opening` | `create_view` lacks the members of a union that forms in the cut of the write. 0.4.0 fails too. |
-| `opened_member_hides_race_with_opening` | `create_seen_view` lets the `chmod` of one member stand for all, although its site had not observed the other member. |
-| `overruled_opening_publishes_racing_write` | It also counts a third site's opening that a concurrent private mode had overruled at the writer's site. |
+| `new_union_hides_race_with_opening` | It used the stored unions, without those that form in the cut of the write |
+| `opened_member_hides_race_with_opening` | A third site's `chmod` of one member stood for all |
+| `overruled_opening_publishes_racing_write` | It counted a concurrent opening that a private mode or a restriction had overruled at the writer's site |
 
-The last two come from [the fix of concurrent openings](concurrent-openings-restrict-public-files.md). That fix stays, because without it two sites that run `cp -a` restrict hundreds of public files
-without any fault, while 0.4.0 publishes every write that races an opening.
+**Fix.** The view has each member that the writer has merged, before or after the cut, and the homes report each member's register. A concurrent assignment replaces the former access
+of its own member only, and only if it must have observed all that gave this access. The `FormerAccess` row names the sites whose calls were unstable, or whose restrictions were in effect, for that purpose.
+The writer's own `chmod` of the member on its path still stands for all members, or `cp -a` would restrict the files that follow it.
 
-No fix was tried. An assignment should replace a former ownership only if it has observed that member's creation, and the assignments from which that ownership came.
+**Cost.** The row grows by an ownership and a list that is usually empty. While a site is cut off, no call is stable, so more concurrent openings err on the safe side. Not measured.
+
+**Tests.** The three cases, `opening_of_another_member_does_not_publish_a_write` and `overruled_opening_of_a_third_site_does_not_publish_a_write`.

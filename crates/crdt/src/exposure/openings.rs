@@ -58,6 +58,25 @@ impl PathView {
         let is_replaced = |barrier| merged.list_barriers(ownerships).any(|(_, each)| each.implies_barrier(barrier));
         self.list_barriers(ownerships).filter(|&(_, barrier)| !is_replaced(barrier)).collect()
     }
+
+    /// The highest directory of this path whose barrier `merged` lacks. The path must have no branches.
+    pub fn find_highest_opened(&self, merged: &Self, ownerships: &HashMap<Inode, Ownership>) -> Option<Inode> {
+        Some(self.list_removed_barriers(merged, ownerships).last()?.0)
+    }
+
+    /// The least restriction by which a directory of `merged` with `ownership` replaces all barriers of this path.
+    pub fn find_closing_scope(
+        &self,
+        merged: &Self,
+        ownership: Ownership,
+        ownerships: &HashMap<Inode, Ownership>,
+    ) -> Option<RestrictionScope> {
+        let removed = self.list_removed_barriers(merged, ownerships);
+        [RestrictionScope::Others, RestrictionScope::Group, RestrictionScope::Owner].into_iter().find(|scope| {
+            let closed = Barrier::from_ownership(scope.restrict_ownership(ownership));
+            closed.is_some_and(|closed| removed.iter().all(|&(_, barrier)| closed.implies_barrier(barrier)))
+        })
+    }
 }
 
 /// The restriction that `change` requires, with its causes. `get_view` returns the path of a directory, as the site of `change` has seen

@@ -23,7 +23,7 @@ use pandofs_runtime::{HashMap, HashSet, count, probe};
 use pandofs_store::{CutOrigin, JobAborted, JobStep, LockId, LockMode, LockSet, VersionVector, WriteBatch};
 use pandofs_transport::SiteId;
 
-use super::merged_tree::MergedTree;
+use super::merged_tree::{MergedTree, MergedUnions};
 use super::openings::{OpeningInput, list_concurrent_ranges};
 use super::topology::Draft;
 use crate::application::NodeState;
@@ -516,6 +516,7 @@ impl Search {
         });
         let opening_input = ranges.filter(|ranges| !ranges.is_empty()).map(|ranges| OpeningInput {
             tree: self.tree,
+            unions: MergedUnions::new(&self.draft),
             ranges,
             changes: self.changes.iter().map(PathChangeKey::new).collect(),
         });

@@ -248,9 +248,7 @@ impl ExposureCheck {
                     write_search_access(directory, Some(access), &mut |write| writes.push(write));
                 }
                 if let Some(check) = &mut self.openings {
-                    for (directory, timestamp, ownership) in message.openings.assignments {
-                        check.assignments.entry(directory).or_default().push((timestamp, ownership));
-                    }
+                    check.registers.extend(message.openings.registers);
                     check.changes.extend(message.openings.changes);
                     check.file_ownerships.extend(message.openings.file_ownerships);
                 }
@@ -344,8 +342,7 @@ pub(super) async fn answer_requests(
         let registers = members.iter().map(|member| &headers[member].attributes.common.ownership);
         ownerships.push((*directory, AccessRegister::combine_members(registers)));
         if step.index == super::SPLITTING_STEP {
-            let assignments = headers[directory].attributes.common.ownership.list_current_assignments();
-            openings.assignments.extend(assignments.filter_map(|(at, value, ..)| Some((*directory, at?, value))));
+            openings.registers.push((*directory, headers[directory].attributes.common.ownership.clone()));
         }
     }
     step.send_all(outbox.encode_messages());

@@ -1,8 +1,9 @@
 //! The parents and the barriers of the directories once a merge has committed, as far as the topology shard knows them.
 
-use std::iter;
+use std::sync::Arc;
+use std::{iter, slice};
 
-use pandofs_crdt::{BarrierSetId, BarrierSets, DirectoryState, Inode, SearchAccess};
+use pandofs_crdt::{BarrierSetId, BarrierSets, DirectoryState, Inode, SearchAccess, Timestamp, Union};
 use pandofs_runtime::{HashMap, HashSet};
 
 use super::topology::Draft;
@@ -74,6 +75,37 @@ impl MergedTree {
             };
             Some((parent, SearchAccess::combine_members(copy.topology.get_members(&directory).iter().map(read_access))))
         })
+    }
+}
+
+/// The unions once a merge has committed.
+pub(super) struct MergedUnions {
+    /// By member, for those that the draft changes.
+    changes: HashMap<Inode, Option<Arc<Union>>>,
+    /// Of the members that the cut creates.
+    creations: HashMap<Inode, Timestamp>,
+}
+
+impl MergedUnions {
+    pub fn new(draft: &Draft) -> Self {
+        let changes = draft.get_effects().unions.iter();
+        Self {
+            changes: changes.clone().map(|change| (change.inode, change.after.clone())).collect(),
+            creations: changes.filter_map(|change| Some((change.inode, draft.find_creation(change.inode)?))).collect(),
+        }
+    }
+
+    pub fn get_members<'a>(&'a self, copy: &'a JobTopology, directory: &'a Inode) -> &'a [Inode] {
+        match self.changes.get(directory) {
+            Some(union) => union.as_ref().map_or(slice::from_ref(directory), |union| &union.members),
+            None => copy.topology.get_members(directory),
+        }
+    }
+
+    /// The `mkdir` of `member`, unless that has been renamed.
+    pub fn find_creation(&self, copy: &JobTopology, member: Inode) -> Option<Timestamp> {
+        let stored = copy.topology.get_placement(member).and_then(|placement| placement.creation);
+        stored.map(|creation| creation.timestamp).or_else(|| self.creations.get(&member).copied())
     }
 }
 

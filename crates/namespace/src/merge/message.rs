@@ -6,8 +6,8 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use pandofs_crdt::{
-    Change, ClaimChange, ContentChange, Inode, Operation, Ownership, PathChange, Relocation, Restrictions,
-    SearchAccess, Timestamp, Union,
+    AccessRegister, Change, ClaimChange, ContentChange, Inode, Operation, Ownership, PathChange, Relocation,
+    Restrictions, SearchAccess, Union,
 };
 use pandofs_protocol::{NameHash, ShardMap};
 use pandofs_runtime::codec::{encode_into, take_value};
@@ -61,8 +61,8 @@ pub(super) struct OpeningMessage {
     pub changes: Vec<ContentChange>,
     /// Of the inodes of `changes`.
     pub file_ownerships: Vec<(Inode, Ownership)>,
-    /// In step 5: the assignments that no other one has superseded, of the requested directories.
-    pub assignments: Vec<(Inode, Timestamp, Ownership)>,
+    /// In step 5: those of the requested directories.
+    pub registers: Vec<(Inode, AccessRegister)>,
 }
 
 impl Message {
@@ -123,7 +123,7 @@ impl OutgoingMessage {
         }
         encode_into(&self.message, &mut buffer);
         let openings = &self.message.openings;
-        if !openings.ranges.is_empty() || !openings.changes.is_empty() || !openings.assignments.is_empty() {
+        if !openings.ranges.is_empty() || !openings.changes.is_empty() || !openings.registers.is_empty() {
             encode_into(openings, &mut buffer);
         }
         buffer.into()

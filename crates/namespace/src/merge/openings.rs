@@ -14,8 +14,8 @@
 use std::collections::BTreeMap;
 
 use pandofs_crdt::{
-    ContentChange, FileKind, Inode, Ownership, PathView, Restrictions, SearchAccess, Timestamp,
-    find_opening_restriction,
+    AccessRegister, ContentChange, FileKind, Inode, Ownership, PathView, RestrictionScope, Restrictions, SearchAccess,
+    Timestamp, find_opening_restriction, is_barrier,
 };
 use pandofs_protocol::is_directory_inode;
 use pandofs_runtime::{HashMap, HashSet};
@@ -23,11 +23,11 @@ use pandofs_store::{CutOrigin, JobAborted, JobStep, WriteBatch};
 use pandofs_transport::{ShardId, SiteId};
 
 use super::inherited_access::WrittenRows;
-use super::merged_tree::MergedTree;
+use super::merged_tree::{MergedTree, MergedUnions};
 use super::message::Message;
 use crate::application::NodeState;
 use crate::file::load_record;
-use crate::path_changes::PathChangeKey;
+use crate::path_changes::{FormerAccess, PathChangeKey};
 use crate::stream::decode_operation;
 use crate::topology_worker::JobTopology;
 
@@ -68,23 +68,35 @@ fn get_origin(origins: &[CutOrigin], site: SiteId) -> &CutOrigin {
 #[derive(Default)]
 struct View {
     path: PathView,
-    replaceable_accesses: Vec<ReplaceableAccess>,
+    changed_accesses: Vec<ChangedAccess>,
+    unions: Vec<SeenUnion>,
+    /// Whether it includes a former parent.
+    has_departure: bool,
 }
 
-/// A former ownership that the viewer does not see if it has an assignment which is concurrent with this site's change.
-struct ReplaceableAccess {
+/// A directory of a [`View`] whose access this site has changed.
+struct ChangedAccess {
     /// Into [`PathView::directories`].
     index: usize,
-    /// The directory with those assignments. In a union it is the member that the path leads through, and stands for all members.
+    /// In a union, the member that the path leads through. Otherwise the directory itself.
     path_member: Inode,
     changed_at: Timestamp,
-    /// The other sites with an unstable narrowing of it. It can be concurrent with the assignments of any further site.
-    narrowing_sites: Vec<SiteId>,
+    former: FormerAccess,
+    /// The other sites with an unstable narrowing of it. `None` if the viewer has merged an earlier unstable change of this site.
+    narrowing_sites: Option<Vec<SiteId>>,
+}
+
+struct SeenUnion {
+    path_member: Inode,
+    members: Vec<Inode>,
+    /// The one that the viewer's site has created.
+    own_member: Option<Inode>,
 }
 
 /// What the search of step 1 passes on.
 pub(super) struct OpeningInput {
     pub tree: MergedTree,
+    pub unions: MergedUnions,
     pub ranges: Vec<StreamRange>,
     /// Those of the cut, sorted by directory.
     pub changes: Vec<PathChangeKey>,
@@ -154,8 +166,8 @@ pub(super) struct OpeningCheck {
     input: OpeningInput,
     pub changes: Vec<ContentChange>,
     pub file_ownerships: Vec<(Inode, Ownership)>,
-    /// By directory: the changes of its access that no other one has observed.
-    pub assignments: HashMap<Inode, Vec<(Timestamp, Ownership)>>,
+    /// Of the requested directories.
+    pub registers: HashMap<Inode, AccessRegister>,
     views: HashMap<(Inode, Viewer), View>,
 }
 
@@ -168,7 +180,7 @@ impl OpeningCheck {
             changes: read_content_changes(state, ShardId::TOPOLOGY, step, &input.ranges).await?,
             input,
             file_ownerships: Vec::new(),
-            assignments: HashMap::default(),
+            registers: HashMap::default(),
             views: HashMap::default(),
         })
     }
@@ -200,7 +212,7 @@ impl OpeningCheck {
         for (start, viewer) in required_views {
             let view = self.add_view(copy, start, viewer);
             directories.extend(view.path.directories.iter().map(|(each, _)| *each));
-            directories.extend(view.replaceable_accesses.iter().map(|each| each.path_member));
+            directories.extend(view.unions.iter().flat_map(|union| &union.members));
         }
         directories
     }
@@ -212,40 +224,104 @@ impl OpeningCheck {
         restrictions: &mut BTreeMap<Inode, Restrictions>,
     ) {
         ownerships.extend(self.file_ownerships.iter().copied());
+        let merged_starts = self.views.keys().filter(|(_, viewer)| *viewer == MERGED_VIEWER);
+        let merged = HashMap::from_iter(merged_starts.map(|&(start, _)| (start, self.create_merged_view(start))));
         for change in &self.changes {
             let starts = change.sources.iter().chain(&change.former_parent);
             let seen = HashMap::from_iter(starts.map(|&start| (start, self.create_seen_view(start, change))));
-            let get_view =
-                |start, is_seen| if is_seen { &seen[&start] } else { &self.views[&(start, MERGED_VIEWER)].path };
-            if let Some((scope, causes)) = find_opening_restriction(change, get_view, &ownerships) {
-                restrictions.entry(change.inode).or_default().add_restriction(scope, &causes);
+            let get_view = |start, is_seen| if is_seen { &seen[&start] } else { &merged[&start] };
+            let Some((scope, causes)) = find_opening_restriction(change, get_view, &ownerships) else { continue };
+            match self.find_union_restriction(change, get_view, &ownerships) {
+                Some((member, scope)) => {
+                    restrictions.entry(member).or_default().add_restriction(scope, &[change.timestamp])
+                }
+                None => restrictions.entry(change.inode).or_default().add_restriction(scope, &causes),
             }
         }
+    }
+
+    /// The union that is restricted instead of the inode of `change`, because the site of `change` has created it too, and had yet to open it.
+    /// The union would have stayed private if this site had not merged that member. The `chmod` of that site lifts the restriction.
+    fn find_union_restriction<'a>(
+        &self,
+        change: &ContentChange,
+        get_view: impl Fn(Inode, bool) -> &'a PathView,
+        ownerships: &HashMap<Inode, Ownership>,
+    ) -> Option<(Inode, RestrictionScope)> {
+        let (&[start], viewer) = (&change.sources[..], self.get_viewer(change)) else { return None };
+        let view = Some(&self.views[&(start, viewer)])
+            .filter(|view| !view.has_departure && change.targets == change.sources)?;
+        let (seen, merged) = (get_view(start, true), get_view(start, false));
+        let opened = seen.find_highest_opened(merged, ownerships)?;
+        let union = view.unions.iter().find(|union| union.members.contains(&opened))?;
+        let own_member = union.own_member?;
+        let is_unopened = match self.registers.get(&own_member)?.find_last_call(viewer.site) {
+            Some(call) => call > change.timestamp,
+            None => {
+                let &(_, ownership) = seen.directories.iter().find(|(each, _)| *each == own_member)?;
+                is_barrier(ownership.or_else(|| ownerships.get(&own_member).copied())?)
+            }
+        };
+        let &(_, ownership) = merged.directories.iter().find(|(each, _)| is_unopened && *each == union.path_member)?;
+        Some((union.path_member, seen.find_closing_scope(merged, ownership?, ownerships)?))
+    }
+
+    /// The path of `start` in the merged tree. The restriction of a union is no barrier, because a `chmod` can lift it unobserved.
+    fn create_merged_view(&self, start: Inode) -> PathView {
+        let View { path, unions, .. } = &self.views[&(start, MERGED_VIEWER)];
+        let mut path = path.clone();
+        for union in unions {
+            let registers = union.members.iter().filter_map(|member| self.registers.get(member));
+            path.directories.retain(|(each, _)| !union.members.contains(each));
+            path.directories.push((union.path_member, Some(AccessRegister::combine_unrestricted_members(registers))));
+        }
+        path
     }
 
     /// The path of `start` for the site of `change`, with the concurrent assignments that it has made or merged.
     fn create_seen_view(&self, start: Inode, change: &ContentChange) -> PathView {
         let viewer = self.get_viewer(change);
-        let (view, origin) = (&self.views[&(start, viewer)], get_origin(&self.origins, viewer.site));
+        let view = &self.views[&(start, viewer)];
         let mut path = view.path.clone();
-        for access in &view.replaceable_accesses {
-            let is_replacement = |&&(timestamp, _): &&(Timestamp, Ownership)| {
-                let is_concurrent = timestamp.origin != viewer.site
-                    || origin.get_observed_time(self.site, timestamp.time) < access.changed_at.time;
-                is_concurrent
-                    && timestamp.origin != self.site
-                    && viewer.has_observed(&self.origins, timestamp)
-                    && access.narrowing_sites.iter().all(|&site| site == timestamp.origin)
-            };
-            let directory = path.directories[access.index].0;
-            let assignments = self.assignments.get(&access.path_member).into_iter().flatten();
-            let mut replacements = assignments.filter(is_replacement).map(|&(_, value)| (directory, Some(value)));
-            if let Some(first) = replacements.next() {
-                path.directories[access.index] = first;
-                path.directories.extend(replacements);
+        for access in view.changed_accesses.iter().rev() {
+            let member = path.directories[access.index].0;
+            let mut values = self.list_replacements(access, member, viewer);
+            let last_call = self.registers.get(&member).and_then(|register| register.find_last_call(viewer.site));
+            // A site that has opened a union does not rely on the restriction for another site's write.
+            if values.is_empty()
+                && last_call.is_some()
+                && view.unions.iter().any(|union| union.members.contains(&member))
+            {
+                values.push(access.former.assigned);
+            }
+            if !values.is_empty() {
+                path.directories
+                    .splice(access.index..=access.index, values.into_iter().map(|value| (member, Some(value))));
             }
         }
         path
+    }
+
+    /// The assignments that `viewer` has instead of the former access of `member`. Each is concurrent with this site's change, and has
+    /// observed all that gave the former access. The viewer's own assignment of the member on the path stands for all members.
+    fn list_replacements(&self, access: &ChangedAccess, member: Inode, viewer: Viewer) -> Vec<Ownership> {
+        let Some(narrowing_sites) = &access.narrowing_sites else { return Vec::new() };
+        let list_assignments = |directory| {
+            let assignments =
+                self.registers.get(&directory).into_iter().flat_map(AccessRegister::list_current_assignments);
+            assignments.filter_map(|(timestamp, value, ..)| Some((timestamp?, value)))
+        };
+        let is_replacement = |&(timestamp, _): &(Timestamp, Ownership)| {
+            let is_concurrent = timestamp.origin != viewer.site
+                || get_origin(&self.origins, viewer.site).get_observed_time(self.site, timestamp.time)
+                    < access.changed_at.time;
+            is_concurrent
+                && timestamp.origin != self.site
+                && viewer.has_observed(&self.origins, timestamp)
+                && narrowing_sites.iter().chain(&access.former.unstable_sites).all(|&site| site == timestamp.origin)
+        };
+        let own = list_assignments(access.path_member).filter(|(timestamp, _)| timestamp.origin == viewer.site);
+        list_assignments(member).chain(own).filter(is_replacement).map(|(_, value)| value).collect()
     }
 
     fn get_viewer(&self, ContentChange { timestamp, .. }: &ContentChange) -> Viewer {
@@ -263,17 +339,13 @@ impl OpeningCheck {
     /// It follows all former parents of a directory.
     fn create_view(&self, copy: &JobTopology, start: Inode, viewer: Viewer) -> View {
         let (mut view, mut visited, mut pending) = (View::default(), HashSet::default(), vec![start]);
-        let is_member_observed = |member| {
-            let creation = copy.topology.get_placement(member).and_then(|placement| placement.creation);
-            creation.is_none_or(|creation| viewer.has_observed(&self.origins, creation.timestamp))
-        };
         while let Some(directory) = pending.pop() {
             if !visited.insert(directory) {
                 continue;
             }
             let mut parent = self.input.tree.get_parent(copy, directory);
-            let members = copy.topology.get_members(&directory).iter().copied();
-            for member in members.filter(|&member| member == directory || is_member_observed(member)) {
+            let members = self.list_seen_members(copy, directory, viewer);
+            for &member in &members {
                 self.add_access(copy, &mut view, (member, directory), viewer);
                 for key in copy.path_changes.list_changes(member) {
                     if let Some(former_parent) = key.former_parent
@@ -282,34 +354,56 @@ impl OpeningCheck {
                         && !self.has_observed_equal_departure(copy, key, viewer)
                     {
                         view.path.unobserved_change = view.path.unobserved_change.max(Some(key.timestamp));
+                        view.has_departure = true;
                         pending.push(former_parent);
                         parent = parent.filter(|_| member != directory);
                     }
                 }
+            }
+            if members.len() > 1 {
+                let find_creation = |&member: &Inode| self.input.unions.find_creation(copy, member);
+                let is_own = |member: &Inode| find_creation(member).is_some_and(|each| each.origin == viewer.site);
+                let own_member = members.iter().copied().find(is_own);
+                view.unions.push(SeenUnion { path_member: directory, members, own_member });
             }
             pending.extend(parent);
         }
         view
     }
 
+    /// The members of the union of `directory` that `viewer` has merged. A site can also have seen those that the cut separates.
+    fn list_seen_members(&self, copy: &JobTopology, directory: Inode, viewer: Viewer) -> Vec<Inode> {
+        let mut members = self.input.unions.get_members(copy, &directory).to_vec();
+        let stored = copy.topology.get_members(&directory).iter().filter(|_| viewer != MERGED_VIEWER);
+        members.extend(Vec::from_iter(stored.filter(|member| !members.contains(member))));
+        members.retain(|&member| {
+            let creation = self.input.unions.find_creation(copy, member).filter(|_| member != directory);
+            creation.is_none_or(|creation| viewer.has_observed(&self.origins, creation))
+        });
+        members
+    }
+
     /// Adds `member` to `view`, unless it is open for `viewer` and in the merged tree.
     fn add_access(&self, copy: &JobTopology, view: &mut View, (member, path_member): (Inode, Inode), viewer: Viewer) {
         let observed_time = viewer.get_observed_time(&self.origins, self.site);
-        let Some((changed_at, ownership)) = copy.path_changes.find_former_access(member, observed_time) else {
+        let Some(&(changed_at, ref former)) = copy.path_changes.find_former_access(member, observed_time) else {
             if member == Inode::ROOT || self.input.tree.combine_members(copy, &[member]) != SearchAccess::Open {
                 view.path.directories.push((member, None));
             }
             return;
         };
         // An earlier change of this site that the viewer has merged can be concurrent with the other assignments.
-        if copy.path_changes.find_former_access(member, 0).is_some_and(|(first, _)| first == changed_at) {
-            let narrowings = copy.path_changes.list_changes(member).filter(|key| key.former_parent.is_none());
-            let narrowing_sites =
-                narrowings.map(|key| key.timestamp.origin).filter(|&site| site != self.site).collect();
-            let index = view.path.directories.len();
-            view.replaceable_accesses.push(ReplaceableAccess { index, path_member, changed_at, narrowing_sites });
-        }
-        view.path.directories.push((member, Some(ownership)));
+        let is_first = copy.path_changes.find_former_access(member, 0).is_some_and(|(first, _)| *first == changed_at);
+        let narrowings = copy.path_changes.list_changes(member).filter(|key| key.former_parent.is_none());
+        let narrowing_sites = narrowings.map(|key| key.timestamp.origin).filter(|&site| site != self.site);
+        view.changed_accesses.push(ChangedAccess {
+            index: view.path.directories.len(),
+            path_member,
+            changed_at,
+            former: former.clone(),
+            narrowing_sites: is_first.then(|| narrowing_sites.collect()),
+        });
+        view.path.directories.push((member, Some(former.ownership)));
         view.path.unobserved_change = view.path.unobserved_change.max(Some(changed_at));
     }
 

@@ -213,6 +213,11 @@ impl Draft {
         self.find_index(inode).is_some_and(|index| self.updates[index].is_new())
     }
 
+    /// The `mkdir` of `inode`, if the cut changes its record.
+    pub fn find_creation(&self, inode: Inode) -> Option<Timestamp> {
+        Some(self.updates[self.find_index(inode)?].record.placements.last()?.creation?.timestamp)
+    }
+
     /// Sends the effects on the directories of `range`.
     fn route_effects(&self, range: InodeRange, mut outbox: Outbox) -> Vec<(ShardId, Bytes)> {
         let (updates, MergeEffects { claims, states, .. }) =

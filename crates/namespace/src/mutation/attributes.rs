@@ -64,9 +64,13 @@ impl Mutation<'_, '_> {
             let key = RowKey::UnionAccessRace(union.get_representative()).encode();
             self.transaction.write(home, Write::Delete { key });
         }
+        // A `chmod` of a union has seen the writes of its site, for which another site can have restricted the union already.
+        let is_chmod = update.ownership.is_some_and(|new| (new.uid, new.gid) == (previous.uid, previous.gid));
+        let own_causes = (is_chmod && members.union.is_some()).then(|| self.create_first_stamp().timestamp);
         // Each member of a union gets the update, and keeps it if they separate.
         for &mut (member, ref mut header) in &mut members.headers {
-            let update = update.clone().observe_member(&header.attributes.common.ownership, previous);
+            let mut update = update.clone().observe_member(&header.attributes.common.ownership, previous);
+            own_causes.into_iter().for_each(|timestamp| update.lift_own_causes(timestamp));
             let plan = self.execute_call(&Call::SetDirectoryAttributes { inode: member, update })?;
             for delta in list_own_deltas(&plan, member) {
                 write_directory_access_race(member, header, &delta, &mut |write| self.transaction.write(home, write));

@@ -107,20 +107,25 @@ impl Mutation<'_, '_> {
         let is_creation = Some(directory) == *self.new_inode
             && matches!(&operation.change, Change::DirectoryAttributes(update) if update.observed_ownership.is_none());
         if !is_creation {
+            let horizon = self.state.get_stable_timestamps(self.shard).horizon;
             let before = &self.lock_home_header(directory, LockMode::Exclusive)?.attributes.common.ownership;
             let mut after = before.clone();
             after.merge(register);
             if SearchAccess::from_register(before) == SearchAccess::from_register(&after) {
                 return Ok(());
             }
-            let (ownership, new_ownership) = (before.get_value(), after.get_value());
+            let former_access = FormerAccess {
+                ownership: before.get_value(),
+                is_opening: is_narrowing(after.get_value(), before.get_value()),
+                assigned: before.get_assigned_value(),
+                unstable_sites: before.list_unstable_sites(horizon).collect(),
+            };
             let directory_lock =
                 self.transaction.lock(ShardId::TOPOLOGY, get_directory_lock(directory), LockMode::Shared);
             lock_path_change(self.transaction, directory, false).and(directory_lock)?;
             if self.service.store.router.network.get_protocol_gate().is_open() {
                 let key = RowKey::FormerAccess { timestamp: operation.stamp.timestamp, directory }.encode();
-                let value = encode(&FormerAccess { ownership, is_opening: is_narrowing(new_ownership, ownership) });
-                self.transaction.write(ShardId::TOPOLOGY, Write::Put { key, value });
+                self.transaction.write(ShardId::TOPOLOGY, Write::Put { key, value: encode(&former_access) });
             }
         }
         if directory == Inode::ROOT {

@@ -158,7 +158,7 @@ fn writer_that_has_opened_the_directory_too_publishes_its_own_write() {
 }
 
 /// Runs `steps` in a partition. Each is a site with either a script, or `pull` and the only site that it merges.
-fn check_steps(setup: &str, steps: &[(u16, &str)], expected: &str) {
+fn run_steps(setup: &str, steps: &[(u16, &str)]) -> Tree {
     Simulation::run(1, async |simulation| {
         let cluster = start_race(simulation, setup, &[]).await;
         for &(site_index, script) in steps {
@@ -169,8 +169,13 @@ fn check_steps(setup: &str, steps: &[(u16, &str)], expected: &str) {
         }
         merge_sites(&cluster).await;
         merge_sites(&cluster).await;
-        assert_eq!(format_restricted_paths(&read_common_tree(&cluster).await), expected, "{steps:?}");
-    });
+        assert_eq!(Vec::from_iter(check_cluster(&cluster.administrator).await.list_problems()), [""; 0]);
+        read_common_tree(&cluster).await
+    })
+}
+
+fn check_steps(setup: &str, steps: &[(u16, &str)], expected: &str) {
+    assert_eq!(format_restricted_paths(&run_steps(setup, steps)), expected, "{steps:?}");
 }
 
 #[test]
@@ -219,6 +224,63 @@ fn opening_of_a_union_restricts_what_has_raced_it_in_any_member() {
     );
     let race = [(0, "chmod out 755"), (0, "pull 1"), (1, "pull 0"), (1, "chmod out 755"), (0, "create out/f secret")];
     check_steps("mkdir open/d", &[&union[..], &race].concat(), "out/f=600");
+}
+
+/// Sites 0 and 1 have both created `open/out`, and site 1 opens their union while site 0 writes there.
+const OVERLAPPING_COPIES: [(u16, &str); 6] = [
+    (1, "mkdir open/out 700"),
+    (0, "mkdir open/out 700"),
+    (0, "pull 1"),
+    (1, "pull 0"),
+    (1, "chmod open/out 755"),
+    (0, "create open/out/f new"),
+];
+
+#[test]
+fn union_stays_private_until_the_site_of_a_racing_write_opens_it_too() {
+    let chmod = (0, "chmod open/out 755");
+    for (steps, expected) in [
+        (&[][..], "open/out=700"),
+        (&[(1, "pull 0"), chmod], ""),
+        (&[(0, "pull 1"), chmod], ""),
+        (&[(0, "pull 1"), (1, "pull 0"), chmod], ""),
+        (&[(1, "pull 0"), (0, "create open/out/g new"), (1, "pull 0"), (0, "pull 1"), chmod], ""),
+        (&[(1, "pull 0"), (0, "pull 1"), (1, "create open/out/later new"), chmod], ""),
+        (&[(1, "pull 0"), (1, "chmod open/out 755")], ""),
+        (&[(1, "pull 0"), (1, "chmod open/out 755"), (0, "create open/out/g secret")], "open/out=700"),
+        (&[(1, "pull 0"), (0, "pull 1"), (1, "chmod open/out 755"), (0, "create open/out/g secret")], "open/out=700"),
+    ] {
+        check_steps("mkdir open/d", &[&OVERLAPPING_COPIES, steps].concat(), expected);
+    }
+}
+
+#[test]
+fn restriction_of_a_union_does_not_replace_that_of_a_third_site_s_write() {
+    let steps =
+        [(2, "create open/out/g secret"), (0, "pull 1"), (1, "pull 0"), (1, "pull 2"), (0, "chmod open/out 755")];
+    let (unite, race) = OVERLAPPING_COPIES.split_at(4);
+    check_steps("mkdir open/d", &[unite, &[(2, "pull 1"), (2, "pull 0")], race, &steps].concat(), "open/out/g=600");
+}
+
+#[test]
+fn opening_of_another_member_does_not_publish_a_write() {
+    let (private, public) = ((1, "mkdir out 700"), (2, "mkdir out 700; chmod out 755"));
+    let race = [(0, "pull 1"), (0, "pull 2"), (0, "create out/f secret"), (1, "chmod out 755")];
+    for creations in [[private, public], [public, private]] {
+        for last_steps in [&[][..], &[(1, "pull 2")]] {
+            check_steps("mkdir open/d", &[&creations[..], &race, last_steps].concat(), "out/f=600");
+        }
+    }
+}
+
+#[test]
+fn overruled_opening_of_a_third_site_does_not_publish_a_write() {
+    for site_index in [0, 1] {
+        let overruling =
+            [(2, "chmod team 755"), (site_index, "chmod team 750"), (1, "pull 0"), (0, "pull 1"), (0, "pull 2")];
+        let race = [(0, "create team/f secret"), (1, "chmod team 755")];
+        check_steps("mkdir open/d", &[&overruling[..], &race].concat(), "team/f=640");
+    }
 }
 
 #[test]

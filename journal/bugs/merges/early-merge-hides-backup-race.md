@@ -26,16 +26,19 @@ write does need a further name. But a call that reuses the name already adds one
 - The site of the rename keeps its `VacatedName` row, and its reuse of the name leaves that write unobserved.
 - The writer's site remembers the first name that the file has lost, and looks it up until another file has it. It then publishes the replacement, unless the
   write has one. That covers a third or an added site. It is an operation of 0.4.0, so all sites merge it alike, and `sync` waits for it.
+- If another site has reused the name, the site of the rename records the replacement before it renames the new file too. That is a transaction of its own, so that the
+  planner pins the link before the backup is replaced (`replaced_backup_loses_write_of_cut_off_site`). If the writer's site answers at the same time, the file gets two links.
 
 A first version had only the second part. It lost the write when two rotations followed each other within a round trip (`second_rename_hides_backup_race`).
 
 A second version took a write for racing if its `observed_unlinks` omitted the rename. They do so while the writer's previous version is unstable, so a cut-off
 third site caused a false link (`observed_rotation_leaves_conflict_link`). The context of a write now covers the links and unlinks that its site has merged.
 
-**Cost.** A call that reuses a vacated name reads one more row. A raced name is looked up up to ten times a second, for 10 minutes. Not measured.
+**Cost.** A call that reuses a vacated name reads one more row, and so does every rename, in the same round trip. A raced name is looked up up to ten times a second, for 10 minutes. Not measured.
 
-**Remains.** A backup that is replaced before the writer's link arrives loses the write, if a third site has reused the name, or if the file's record is on another shard than that name and the rename was stable. A name that
-is reused after 10 minutes counts as unrelated. `replaced_backup_loses_write_of_cut_off_site` shows the first, and is expected to fail. The writer could still publish
+**Remains.** A backup that is removed before the writer's link arrives loses the write, if a third site has reused the name, unless the site of the rename does that by its next rename of that name.
+Only that site and the writer's know the name, and the former can find it only by the name, not by the file. The write is also lost if the file's record is on another shard than that name and the rename was stable. A name that
+is reused after 10 minutes counts as unrelated. The writer could still publish
 its link after the backup is gone. That was not built: the deletion can be stable by then, and a site that has purged the record would ignore the link and differ for good.
 
 **Tests.** `early_merge_hides_backup_race`, `third_site_ends_backup_save`, `second_rename_hides_backup_race`, `added_site_misses_backup_race`, `own_listing_misses_conflict_link` and the four cases `backup_keeps_write_*`.

@@ -116,6 +116,11 @@ pub enum Call {
         inode: Inode,
         name: RacedName,
     },
+    /// Consumes the [`VacatedName`] of `location`, as this site would have if it had given that name to `inode`.
+    RecordReplacement {
+        inode: Inode,
+        location: Location,
+    },
 }
 
 #[derive(Clone, Copy, Debug)]

@@ -169,6 +169,7 @@ impl Mutation<'_, '_> {
         let target = Location::new(rename.target_parent, rename.target_name.clone());
         let (source_slot, target_slot) = (self.look_up_slot(&source), self.look_up_slot(&target));
         let prefetch = self.prefetch_vacated_name(&target).and(self.prefetch_unlinked_version(&target));
+        let prefetch = prefetch.and(self.prefetch_vacated_name(&source));
         let source_slot = source_slot?;
         let moved = source_slot.get_claim().ok_or(Error::NotFound)?;
         let source_parent = Some(moved.location.parent);
@@ -204,6 +205,7 @@ impl Mutation<'_, '_> {
         }
         excerpt.transpose()?;
         prefetch?;
+        self.check_reused_name(&source, moved.inode)?;
         let plan = self.execute_call(&Call::RenameEntry { source, target })?;
         Ok(replaced.map(|replaced| describe_removal(&plan, replaced.get_handle())))
     }

@@ -107,8 +107,8 @@ struct Mutation<'a, 'b> {
     checked_file: Option<(Inode, FileRecord)>,
     /// Replaces the topology unless `shard` is the topology shard.
     excerpt: Option<Box<Excerpt>>,
-    /// Set if the call can succeed only after these conflict copies are pinned.
-    required_pins: &'a mut Vec<Location>,
+    /// Set if the call can succeed only after this internal one.
+    required_call: &'a mut Option<pandofs_crdt::Call>,
     quota: &'a mut QuotaState,
     /// Set once the entry at the name of the call's creation is known to be removable. That name then counts as unused.
     is_replacing: bool,
@@ -162,23 +162,22 @@ impl NamespaceService {
     ) -> Result<Response, StoreError> {
         let mut quota = QuotaState::default();
         loop {
-            let (response, locations) = self.attempt_mutation(shard, user, request_id, &mut quota, &run).await?;
+            let (response, call) = self.attempt_mutation(shard, user, request_id, &mut quota, &run).await?;
             if let (Response::Redirect(_), Some(fileset), Some(since)) =
                 (&response, quota.required_measurement, quota.waiting_since)
             {
                 Box::pin(self.measure_usage(fileset, since)).await?;
                 continue;
-            } else if locations.is_empty() || !matches!(response, Response::Redirect(_)) {
-                return Ok(response);
             }
-            match Box::pin(self.run_internal_call(shard, &pandofs_crdt::Call::PinCopies { locations })).await? {
+            let Some(call) = call.filter(|_| matches!(response, Response::Redirect(_))) else { return Ok(response) };
+            match Box::pin(self.run_internal_call(shard, &call)).await? {
                 Response::Reply(_) => {}
                 response => return Ok(response),
             }
         }
     }
 
-    /// Also returns the [`Mutation::required_pins`].
+    /// Also returns the [`Mutation::required_call`].
     async fn attempt_mutation(
         &self,
         shard: ShardId,
@@ -186,15 +185,15 @@ impl NamespaceService {
         request_id: RequestId,
         quota: &mut QuotaState,
         run: impl Fn(&mut Mutation) -> CallResult<Reply>,
-    ) -> Result<(Response, Vec<Location>), StoreError> {
-        let mut required_pins = Vec::new();
+    ) -> Result<(Response, Option<pandofs_crdt::Call>), StoreError> {
+        let mut required_call = None;
         if shard == ShardId::TOPOLOGY {
             self.state.topology.wait_until_loaded().await?;
         }
         let (mut allocated_inode, mut copy_inodes) = (None, Vec::new());
         let body = |transaction: &mut Transaction| {
             let now = user.get_file_time(self.store.router.runtime.get_wall_time());
-            required_pins.clear();
+            required_call = None;
             let QuotaState { waiting_since, needs_usage_locks, .. } = *quota;
             *quota = QuotaState { waiting_since, needs_usage_locks, ..QuotaState::default() };
             let mut mutation = Mutation {
@@ -210,7 +209,7 @@ impl NamespaceService {
                 checked_entries: SmallVec::new(),
                 checked_file: None,
                 excerpt: None,
-                required_pins: &mut required_pins,
+                required_call: &mut required_call,
                 quota,
                 is_replacing: false,
                 has_revived_link: false,
@@ -221,7 +220,7 @@ impl NamespaceService {
             }
             Ok(response)
         };
-        Ok((self.store.transactions.run_transaction(shard, request_id, body).await?, required_pins))
+        Ok((self.store.transactions.run_transaction(shard, request_id, body).await?, required_call))
     }
 }
 
@@ -382,11 +381,7 @@ impl Mutation<'_, '_> {
                 PlanError::NotFound => Error::NotFound.into(),
                 PlanError::AlreadyExists => Error::AlreadyExists.into(),
                 PlanError::MoveIntoDescendant => Error::MoveIntoDescendant.into(),
-                // A redirect records no reply, so the request can run again.
-                PlanError::TooManyPins(locations) => {
-                    *self.required_pins = locations;
-                    Failure::Redirect(Redirect::Topology)
-                }
+                PlanError::TooManyPins(locations) => self.require_call(pandofs_crdt::Call::PinCopies { locations }),
                 PlanError::Inconsistent(inode) => {
                     tracing::error!("refusing {call:?}: the entries of inode {inode} are inconsistent with its record");
                     Error::Inconsistent.into()
@@ -398,6 +393,12 @@ impl Mutation<'_, '_> {
         plan.directories.iter_mut().for_each(|(inode, record)| self.state.prepare_directory(*inode, record, time));
         plan.files.iter_mut().for_each(|update| self.state.prune_xattrs(self.shard, &mut update.after));
         Ok(plan)
+    }
+
+    /// A redirect records no reply, so the request runs again after `call`.
+    fn require_call(&mut self, call: pandofs_crdt::Call) -> Failure<Interrupt> {
+        *self.required_call = Some(call);
+        Failure::Redirect(Redirect::Topology)
     }
 
     fn execute_call(&mut self, call: &pandofs_crdt::Call) -> CallResult<Plan> {

@@ -2,14 +2,14 @@
 //!
 //! A row is on the shard of its name, under the lock of the name's group.
 
-use pandofs_crdt::{Location, Plan, VacatedName};
+use pandofs_crdt::{Call, Inode, Location, Plan, VacatedName};
 use pandofs_protocol::NameHash;
 use pandofs_runtime::codec::encode;
 use pandofs_store::{Interrupt, LockMode, Write};
 use pandofs_transport::ShardId;
 use smallvec::{SmallVec, smallvec};
 
-use super::Mutation;
+use super::{CallResult, Mutation};
 use crate::locks::get_group_lock;
 use crate::rows::{RowKey, decode_stored};
 
@@ -28,6 +28,17 @@ impl Mutation<'_, '_> {
             return Ok(None);
         };
         Ok(Some(VacatedName { raced_site: self.find_raced_site(vacated)?, ..vacated }))
+    }
+
+    /// Precedes a rename of `inode` from `location`. If another site has given it a name that this site has vacated in a race with a write,
+    /// the rename can replace the backup, which is the only name of that write until the writer's site has answered.
+    pub(super) fn check_reused_name(&mut self, location: &Location, inode: Inode) -> CallResult<()> {
+        match self.find_vacated_name(location)? {
+            Some(vacated) if vacated.inode != inode && vacated.raced_site.is_some() => {
+                Err(self.require_call(Call::RecordReplacement { inode, location: location.clone() }))
+            }
+            _ => Ok(()),
+        }
     }
 
     pub(super) fn write_vacated_names(&mut self, plan: &Plan) -> Result<(), Interrupt> {

@@ -96,3 +96,32 @@ fn write_after_a_rename_does_not_race_the_reuse_of_the_name() {
         assert_eq!(list_names(&q, ROOT).await, ["f", "tmp"]);
     });
 }
+
+#[test]
+fn racing_write_survives_the_next_rotation_before_its_site_has_merged_the_reuse_by_a_third_site() {
+    for (split_threshold, has_writer_answered) in [(4000, false), (1, false), (4000, true)] {
+        run_test(4, split_threshold, async |cluster, [p, q, r]| {
+            let file = p.create_file(ROOT, "log", "0").await.unwrap();
+            cluster.pull_operations(SiteId(1), &[SiteId(0)]).await;
+            q.write_file(file, "racing").await.unwrap();
+            p.rename((ROOT, "log"), (ROOT, "log.1")).await.unwrap();
+            cluster.pull_operations(SiteId(2), &[SiteId(0)]).await;
+            r.create_file(ROOT, "log", "1").await.unwrap();
+            cluster.pull_operations(SiteId(0), &[SiteId(1), SiteId(2)]).await;
+            if has_writer_answered {
+                cluster.pull_operations(SiteId(1), &[SiteId(0), SiteId(2)]).await;
+                cluster.simulation.sleep(Duration::from_secs(1)).await;
+                cluster.pull_operations(SiteId(0), &[SiteId(1), SiteId(2)]).await;
+            }
+            p.rename((ROOT, "log"), (ROOT, "log.1")).await.unwrap();
+            merge_sites(cluster).await;
+            let tree = read_common_tree(cluster).await;
+            // Otherwise both sites can add a link.
+            if has_writer_answered {
+                assert_eq!(list_names(&q, ROOT).await, ["log.1", "log.conflict-p"]);
+            }
+            assert!(tree.values().any(|node| node.content.as_deref() == Some("racing")));
+            assert_eq!(tree["log.1"].content.as_deref(), Some("1"));
+        });
+    }
+}

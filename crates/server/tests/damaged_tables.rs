@@ -6,7 +6,7 @@ use std::time::Duration;
 use pandofs_client::{Client, Credentials};
 use pandofs_runtime::disk::Disk;
 use pandofs_runtime_sim::{SimulatedDisk, Simulation};
-use pandofs_server::{NodeOptions, SimulatedCluster, accept_loss, get_node_status};
+use pandofs_server::{NodeOptions, NodeStatus, SimulatedCluster, accept_loss, get_node_status};
 use pandofs_transport::{Layout, NodeId, SiteId};
 
 const SITE: SiteId = SiteId(0);
@@ -110,6 +110,57 @@ fn one_intact_replica_restores_two_that_are_damaged_together() {
         cluster.wait_for_voters().await;
         cluster.kill_node(get_node(2));
         assert_files_intact(&cluster).await;
+    });
+}
+
+/// Damages the tables of nodes 0 and 1, and stops all nodes `delay` after both have discarded a log for their rebuild.
+async fn interrupt_rebuild(simulation: &Simulation, delay: Duration, has_power_loss: bool) -> Rc<SimulatedCluster> {
+    let cluster = start_cluster_with_files(simulation).await;
+    for index in [0, 1] {
+        cluster.kill_node(get_node(index));
+        get_metadata_disk(&cluster, index).corrupt_byte("manifest", 5).unwrap();
+    }
+    [0, 1].into_iter().for_each(|index| cluster.restart_node(get_node(index)));
+    for index in [0, 1] {
+        let has_empty_log = |status: NodeStatus| status.consensus.groups.iter().any(|group| group.last_index == 0);
+        let deadline = simulation.get_time() + 10 * SECOND;
+        while !get_node_status(&cluster.administrator, get_node(index), SECOND).await.is_ok_and(has_empty_log) {
+            assert!(simulation.get_time() < deadline, "node {index} has discarded no log");
+        }
+    }
+    simulation.sleep(delay).await;
+    for node in (0..3).map(get_node) {
+        if has_power_loss { cluster.kill_node_with_power_loss(node) } else { cluster.kill_node(node) }
+    }
+    cluster
+}
+
+#[test]
+fn two_damaged_replicas_are_restored_after_a_restart_during_their_rebuild() {
+    for (seed, delay) in (0..).zip([0, 1, 2, 4, 8, 16, 32, 64].map(Duration::from_millis)) {
+        Simulation::run(seed, async |simulation| {
+            let cluster = interrupt_rebuild(simulation, delay, seed % 2 == 0).await;
+            (0..3).for_each(|index| cluster.restart_node(get_node(index)));
+            cluster.wait_for_voters().await;
+            cluster.kill_node(get_node(2));
+            assert_files_intact(&cluster).await;
+        });
+    }
+}
+
+#[test]
+fn two_replicas_that_are_being_rebuilt_do_not_continue_without_the_entries_of_the_third() {
+    Simulation::run(8, async |simulation| {
+        let cluster = interrupt_rebuild(simulation, Duration::from_millis(2), false).await;
+        cluster.wipe_and_restart_node(get_node(2));
+        (0..2).for_each(|index| cluster.restart_node(get_node(index)));
+        simulation.sleep(20 * SECOND).await;
+        let mut leader_count = 0;
+        for node in (0..3).map(get_node) {
+            let status = get_node_status(&cluster.administrator, node, SECOND).await.unwrap();
+            leader_count += status.consensus.groups.iter().filter(|group| group.is_leading).count();
+        }
+        assert!(leader_count < cluster.layout.list_shards().count());
     });
 }
 

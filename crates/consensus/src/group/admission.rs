@@ -86,7 +86,7 @@ impl Group {
 
     pub(super) fn restart_admission(&mut self) {
         self.forget_promotion();
-        self.mark_kept_log_incomplete();
+        self.stored_target = None;
         self.admission = Admission::default();
         self.raft.become_follower(self.raft.term, INVALID_ID);
         self.raft.get_messages_mut().clear();
@@ -318,7 +318,7 @@ impl Group {
             tracing::debug!("the replica of {} is a voter from index {}", self.shard, self.get_last_entry().index);
             probe!("consensus.voter_readmitted" if self.get_last_entry().index > 1);
             self.has_founded |= self.get_last_entry().index == 0;
-            (self.admission, self.learner_session) = (Admission::Voter, None);
+            (self.admission, self.learner_session, self.stored_target) = (Admission::Voter, None, None);
             self.campaign_at_start();
         }
     }

@@ -2,7 +2,8 @@
 //!
 //! The log is useless without the table, so the replica starts like one with an empty disk. But it still knows its term, its
 //! vote and its last entry, so after the verification of any restart, it votes for a candidate that has that entry.
-//! One intact and current replica thus restores both others, unless both restart after their snapshots have begun: neither votes then.
+//! That entry is its *target*. It stays stored as the last entry when the log is discarded, until the new log has reached it. So one intact
+//! and current replica restores both others, whenever they restart.
 //!
 //! The log stays on the disk until a leader offers the shard, because a failed read can be temporary and can hit all replicas. Until
 //! then the replica acknowledges nothing, and votes as it would with that log. So a later process that reads the table continues with both.
@@ -24,8 +25,6 @@ pub(super) struct KeptLog {
     pub first_segment: u64,
     pub last_index: u64,
     commit_index: u64,
-    /// Whether it has all that the replica has acknowledged.
-    pub is_complete: bool,
 }
 
 impl Group {
@@ -45,23 +44,25 @@ impl Group {
             first_segment: wal.get_first_segment(),
             last_index: last_entry.map_or(0, |last| last.index),
             commit_index: previous.commit_index,
-            is_complete: previous.is_voter && last_entry.is_some() && rank < REPLICA_COUNT,
         }));
-        if let Some(target) = last_entry.filter(|_| previous.is_voter && rank < REPLICA_COUNT) {
-            group.admission = Admission::CatchingUp { target, is_incomplete: Default::default() };
-            group.verification = Some(Verification::default());
-        }
+        group.resume_rebuild(last_entry.filter(|_| previous.is_voter), rank);
         group.write_record(LogChange::None, wal);
         group
+    }
+
+    /// `target` is not before any entry that this replica has acknowledged. Without one, the replica has to query its peers.
+    pub(super) fn resume_rebuild(&mut self, target: Option<EntryId>, rank: usize) {
+        self.stored_target = target.filter(|_| rank < REPLICA_COUNT);
+        if let Some(target) = self.stored_target {
+            self.admission = Admission::CatchingUp { target, is_incomplete: Default::default() };
+            self.verification = Some(Verification::default());
+        }
     }
 
     /// The state that describes the stored log.
     pub(super) fn get_stored_state(&self) -> HardState {
         let state = self.get_hard_state();
-        self.get_kept_log().map_or(state, |log| HardState {
-            commit_index: log.commit_index,
-            is_voter: log.is_complete,
-            ..state
-        })
+        let state = HardState { is_voter: state.is_voter || self.stored_target.is_some(), ..state };
+        self.get_kept_log().map_or(state, |log| HardState { commit_index: log.commit_index, ..state })
     }
 }

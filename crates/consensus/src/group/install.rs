@@ -48,12 +48,6 @@ impl Group {
         if let Phase::Damaged(log) = self.install.as_ref()?.phase { Some(log) } else { None }
     }
 
-    pub(super) fn mark_kept_log_incomplete(&mut self) {
-        if let Some(Install { phase: Phase::Damaged(log), .. }) = &mut self.install {
-            log.is_complete = false;
-        }
-    }
-
     pub(super) fn discard_kept_log_if_due(&mut self, wal: &mut Wal) {
         if let Some(install) = self.install.take_if(|install| install.phase == Phase::Emptying { position: None }) {
             self.write_record(LogChange::Discard, wal);

@@ -77,6 +77,11 @@ impl GroupLog {
         true
     }
 
+    /// `None` if no entry is retained.
+    pub fn find_last_entry(&self) -> Option<EntryId> {
+        self.find_run(self.last_index).map(|run| EntryId { term: run.term, index: self.last_index })
+    }
+
     pub fn get_base_index(&self) -> u64 {
         self.base.index
     }

@@ -96,6 +96,8 @@ pub struct Group {
     /// Messages that are not part of Raft, with the Raft ids of their receivers.
     outbox: Vec<(u64, Message)>,
     admission: Admission,
+    /// The last entry that this replica had as a voter before its table was damaged, until it is a voter again. See [`damage`].
+    stored_target: Option<EntryId>,
     /// The id and the last entry of the last peer that has asked for a vote, until a leader is known. Only an intact
     /// replica campaigns.
     last_candidate: Option<(u64, EntryId)>,
@@ -174,10 +176,14 @@ impl Group {
         if applied.term > state.term {
             (state.term, state.vote) = (applied.term, INVALID_ID);
         }
+        let is_missing = |last: &EntryId| *last > applied && log.find_last_entry() != Some(*last);
+        let target = wal.find_last_entry(shard).filter(is_missing).filter(|_| state.is_voter);
+        state.is_voter &= target.is_none();
         let is_attached = log.attach_table(applied);
         let log = if is_attached { log } else { GroupLog::new(applied) };
         let has_stale_entries = !is_attached && wal.find_last_entry(shard).is_some_and(|last| last != applied);
         let mut group = Self { recorded_state, ..Self::new(shard, placement, rank, (table, applied, log), state) };
+        group.resume_rebuild(target, rank);
         if state.commit_index > group.get_last_entry().index {
             return Err(report_gap(state.commit_index));
         }
@@ -212,6 +218,7 @@ impl Group {
             outbox: Vec::new(),
             admission: if state.is_voter { Admission::Voter } else { Admission::default() },
             verification: (state.is_voter || state.learner_session.is_some()).then(Verification::default),
+            stored_target: None,
             witness: Witness::default(),
             exclusion: Exclusion::default(),
             stop: None,
@@ -357,7 +364,12 @@ impl Group {
     fn write_record(&mut self, change: LogChange, wal: &mut Wal) {
         let has_new_vote = self.has_unrecorded_vote();
         self.recorded_state = self.get_stored_state();
-        self.recorded_position = wal.append_record(Record { shard: self.shard, state: self.recorded_state, change });
+        // Both records are in one batch, which is atomic.
+        let target = self.stored_target.filter(|_| change != LogChange::None).map(LogChange::LastEntry);
+        for change in [change].into_iter().chain(target) {
+            self.recorded_position =
+                wal.append_record(Record { shard: self.shard, state: self.recorded_state, change });
+        }
         if has_new_vote {
             self.unsynced_vote_position = Some(self.recorded_position);
         }

@@ -62,6 +62,7 @@ pub struct HardState {
     pub vote: u64,
     /// A lower bound: a change of the commit index alone is not written.
     pub commit_index: u64,
+    /// Also set in a replica that is being rebuilt, whose [`LogChange::LastEntry`] is then after its log.
     pub is_voter: bool,
     /// Without `is_voter`: the process that was the learner, until the replica is admitted or loses writes.
     /// With it: the learner whose promotion started this generation, once this log has all entries committed before that.

@@ -43,11 +43,14 @@ cannot be told from secrets. Only its own later `chmod` shows that they are publ
 The restriction has the write as its only cause. Each `chmod` of a union lists its own timestamp as an observed cause, so it lifts those of its site in any order of delivery. Release 0.4.0 merges both operations alike.
 As that lift is no opening that anybody checks, a union's restriction is no barrier for the writes of other sites: those are restricted as files.
 
+Three real copies with `cp -a` and three with `tar`, of 360 files from two sites at a round trip of 250 ms, left 1 to 47 files restricted without this rule. The first version restricted none of those, but up to 19 of the
+40 files that the faster site wrote next. Both tools call `chown` first, which assigned the restricted mode and left no `FormerAccess` row. It leaves one now. Of twelve runs with two or three sites, one then had five restricted files, and the others none. Without the rule, each of the twelve had 1 to 86.
+
 ## Cost
 
 Not measured. By the code:
 
-- A change of who can search a directory writes one more row.
+- A change of who can search a directory, or of its owner or group, writes one more row.
 - A merge runs on the topology shard whenever that has a change which an origin of the cut has not observed. It searches nothing more unless one is an opening.
 - For about a round trip after an opening, merges take one more round, in which the data shards decode their part of the cut again. A write below a changed private path adds another.
 - Each data shard keeps a copy of its file writes until the merge ends.

@@ -2,10 +2,11 @@
 //!
 //! The transaction that makes or merges a change writes its row. A local one holds the path change lock of its directory,
 //! unless it [passes a merge](crate::passing_moves).
-//! A local change of who can search a directory also leaves a [`FormerAccess`] row.
+//! A local change of who can search a directory, or of its owner or group, also leaves a [`FormerAccess`] row.
 //! Each replica indexes the rows in memory, and the leader deletes them once they are stable.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Bound;
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -92,7 +93,7 @@ pub(crate) fn write_path_change(key: PathChangeKey, check_state: CheckState, wri
 #[derive(Clone, Serialize, Deserialize)]
 pub struct FormerAccess {
     pub ownership: Ownership,
-    /// Whether the change has let further users search the directory.
+    /// Whether the change can let further users search the directory.
     pub is_opening: bool,
     /// `ownership` without the restrictions.
     pub assigned: Ownership,
@@ -151,10 +152,14 @@ impl PathChangeIndex {
         }
     }
 
-    /// The first local change of the access of `directory` after `time`, and the access before it.
-    pub fn find_former_access(&self, directory: Inode, time: u64) -> Option<&(Timestamp, FormerAccess)> {
-        let mut rows = self.former_accesses.range((directory, time.checked_add(1)?)..=(directory, u64::MAX));
-        rows.next().map(|(_, row)| row)
+    /// The local changes of the access of `directory` after `time`, oldest first, each with the access before it.
+    pub fn list_former_accesses(
+        &self,
+        directory: Inode,
+        time: u64,
+    ) -> impl Iterator<Item = &(Timestamp, FormerAccess)> {
+        let range = (Bound::Excluded((directory, time)), Bound::Included((directory, u64::MAX)));
+        self.former_accesses.range(range).map(|(_, row)| row)
     }
 
     /// The time of the newest opening of `site`, which is the local one, among the changes of access and the checked departures.

@@ -386,14 +386,16 @@ impl OpeningCheck {
     /// Adds `member` to `view`, unless it is open for `viewer` and in the merged tree.
     fn add_access(&self, copy: &JobTopology, view: &mut View, (member, path_member): (Inode, Inode), viewer: Viewer) {
         let observed_time = viewer.get_observed_time(&self.origins, self.site);
-        let Some(&(changed_at, ref former)) = copy.path_changes.find_former_access(member, observed_time) else {
+        let mut changes = copy.path_changes.list_former_accesses(member, observed_time);
+        let Some(&(changed_at, ref former)) = changes.next() else {
             if member == Inode::ROOT || self.input.tree.combine_members(copy, &[member]) != SearchAccess::Open {
                 view.path.directories.push((member, None));
             }
             return;
         };
         // An earlier change of this site that the viewer has merged can be concurrent with the other assignments.
-        let is_first = copy.path_changes.find_former_access(member, 0).is_some_and(|(first, _)| *first == changed_at);
+        let is_first =
+            copy.path_changes.list_former_accesses(member, 0).next().is_some_and(|(first, _)| *first == changed_at);
         let narrowings = copy.path_changes.list_changes(member).filter(|key| key.former_parent.is_none());
         let narrowing_sites = narrowings.map(|key| key.timestamp.origin).filter(|&site| site != self.site);
         view.changed_accesses.push(ChangedAccess {
@@ -404,6 +406,9 @@ impl OpeningCheck {
             narrowing_sites: is_first.then(|| narrowing_sites.collect()),
         });
         view.path.directories.push((member, Some(former.ownership)));
+        // A later change can have superseded another site's call that the viewer has.
+        let superseding = changes.filter(|(_, former)| former.unstable_sites.iter().any(|&site| site != self.site));
+        view.path.directories.extend(superseding.map(|(_, former)| (member, Some(former.assigned))));
         view.path.unobserved_change = view.path.unobserved_change.max(Some(changed_at));
     }
 

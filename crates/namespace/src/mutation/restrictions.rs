@@ -111,13 +111,18 @@ impl Mutation<'_, '_> {
             let before = &self.lock_home_header(directory, LockMode::Exclusive)?.attributes.common.ownership;
             let mut after = before.clone();
             after.merge(register);
-            if SearchAccess::from_register(before) == SearchAccess::from_register(&after) {
+            let (assigned, new_assigned) = (before.get_assigned_value(), after.get_assigned_value());
+            // A new owner or group can pass the barrier that another site sets meanwhile.
+            let has_new_ids = (assigned.uid, assigned.gid) != (new_assigned.uid, new_assigned.gid);
+            let is_changed = SearchAccess::from_register(before) != SearchAccess::from_register(&after)
+                || is_narrowing(assigned, new_assigned);
+            if !is_changed && !has_new_ids {
                 return Ok(());
             }
             let former_access = FormerAccess {
                 ownership: before.get_value(),
-                is_opening: is_narrowing(after.get_value(), before.get_value()),
-                assigned: before.get_assigned_value(),
+                is_opening: has_new_ids || is_narrowing(after.get_value(), before.get_value()),
+                assigned,
                 unstable_sites: before.list_unstable_sites(horizon).collect(),
             };
             let directory_lock =

@@ -247,6 +247,8 @@ fn union_stays_private_until_the_site_of_a_racing_write_opens_it_too() {
         (&[(1, "pull 0"), (0, "create open/out/g new"), (1, "pull 0"), (0, "pull 1"), chmod], ""),
         (&[(1, "pull 0"), (0, "pull 1"), (1, "create open/out/later new"), chmod], ""),
         (&[(1, "pull 0"), (1, "chmod open/out 755")], ""),
+        // The `chown` of `cp -a` assigns the mode that it sees.
+        (&[(1, "pull 0"), (0, "pull 1"), (1, "create open/out/later new"), (0, "chmod open/out 700"), chmod], ""),
         (&[(1, "pull 0"), (1, "chmod open/out 755"), (0, "create open/out/g secret")], "open/out=700"),
         (&[(1, "pull 0"), (0, "pull 1"), (1, "chmod open/out 755"), (0, "create open/out/g secret")], "open/out=700"),
     ] {
@@ -271,6 +273,16 @@ fn opening_of_another_member_does_not_publish_a_write() {
             check_steps("mkdir open/d", &[&creations[..], &race, last_steps].concat(), "out/f=600");
         }
     }
+}
+
+#[test]
+fn second_change_of_access_does_not_hide_the_private_mode_that_it_supersedes() {
+    let narrowing = [(1, "chmod open 750; chmod open 755"), (0, "chmod open 700"), (1, "pull 0")];
+    check_steps(
+        "mkdir open/d",
+        &[&narrowing[..], &[(0, "create open/f secret"), (1, "chmod open 755")]].concat(),
+        "open/f=600",
+    );
 }
 
 #[test]

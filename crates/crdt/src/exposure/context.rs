@@ -16,7 +16,7 @@ pub struct OperationContext {
     pub parents: Parents,
     /// Whether the file had further links, which the write did not load.
     pub has_unloaded_links: bool,
-    /// For a write: the assigned ownership of the file, unless everybody could read that. An extension of the stream item carries it.
+    /// For a write: the ownership of the file, unless everybody could read that. An extension of the stream item carries it.
     #[serde(skip)]
     pub ownership: Option<Ownership>,
 }
@@ -63,7 +63,7 @@ impl OperationContext {
         (!is_mkdir).then(|| Self { merged: get_merged(), ..Self::default() }.with_observed(timestamp, observed))
     }
 
-    /// For a write to a file with the assigned `ownership`.
+    /// For a write to a file with `ownership`.
     pub fn with_ownership(self, ownership: Ownership) -> Self {
         Self { ownership: Some(ownership).filter(|each| !each.is_readable_by_all()), ..self }
     }

@@ -28,7 +28,7 @@ fn find_required_scope(seen: Ownership, current: Ownership) -> Option<Restrictio
 }
 
 impl FileRecord {
-    /// Call it after the merge of `change`, with the [assigned value](AccessRegister::get_assigned_value) from before that as `previous`.
+    /// Call it after the merge of `change`, with the [value](AccessRegister::get_value) from before that as `previous`.
     /// Returns whether it has restricted the file.
     pub fn restrict_widened_access(
         &mut self,

@@ -92,7 +92,7 @@ impl FileRelocations {
         let (context, previous_count) = (self.contexts.get(&(inode, stamp.timestamp)), self.relocations.len());
         let context = context.or(matches!(change, FileChange::Link { .. }).then_some(&self.default_context));
         let edited_parents = self.edited_files.contains(&inode).then(|| record.list_parents());
-        let previous_ownership = record.attributes.ownership.get_assigned_value();
+        let previous_ownership = record.attributes.ownership.get_value();
         if let Some(raced) = record.find_raced_name(self.site, stamp.timestamp, change, context) {
             self.raced_names.entry(inode).or_insert(NameRace::OwnWrite(raced));
         } else if record.is_write_to_vacated_name(self.site, change, context) {

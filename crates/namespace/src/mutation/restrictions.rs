@@ -157,7 +157,7 @@ impl Mutation<'_, '_> {
                         && matches!(other.change, Change::File(FileChange::SetAttributes { .. }))
                 };
                 let before = update.before.as_ref().filter(|_| plan.operations.iter().any(is_later_change));
-                Some(context.with_ownership(before.unwrap_or(&update.after).attributes.ownership.get_assigned_value()))
+                Some(context.with_ownership(before.unwrap_or(&update.after).attributes.ownership.get_value()))
             }
             Change::Directory(change) => {
                 let (_, record) = plan.directories.iter().find(|(inode, _)| *inode == operation.inode)?;

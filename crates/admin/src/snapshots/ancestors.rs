@@ -35,7 +35,7 @@ impl AdminClient {
         mut names: &[Bytes],
         mut snapshot: Option<Snapshot>,
     ) -> Result<CopySource, Error> {
-        let mut parent = None;
+        let (mut parent, last_name) = (None, names.last());
         while let Some(name) = names.split_off_first() {
             match self.lookup_entry(directory, name).await {
                 Err(Error::Namespace(NamespaceError::NotFound)) if name == SNAPSHOT_DIRECTORY_NAME => {
@@ -50,7 +50,12 @@ impl AdminClient {
         let mut source = match &snapshot {
             Some(snapshot) => self.find_source_below(snapshot, directory, names).await?,
             None => CopySource {
-                file: self.read_live_file(directory).await?,
+                file: match (self.read_live_file(directory).await, parent.zip(last_name)) {
+                    (Err(error), Some((parent, name))) if error.is_not_found() => {
+                        self.read_live_child(parent, name).await?
+                    }
+                    (result, _) => result?,
+                },
                 barriers: Vec::new(),
                 former_barriers: Vec::new(),
                 path: None,

@@ -17,6 +17,8 @@ use crate::admin_client::ignore_inaccessible;
 pub(super) const DIRECTORY_CONCURRENCY: usize = 16;
 /// The calls for single files that one directory has in flight.
 pub(super) const FILE_CONCURRENCY: usize = 8;
+/// How often a name is looked up whose file is replaced each time before it is read.
+const MAX_LOOKUP_COUNT: usize = 1000;
 
 /// By inode. See [`SnapshotCall::ListLaterOwnerships`].
 pub(super) type LaterOwnerships = BTreeMap<Inode, Vec<Ownership>>;
@@ -93,14 +95,29 @@ impl AdminClient {
     /// The file at `names` below `directory`. It follows no symlink.
     pub(super) async fn find_live_file(&self, directory: Inode, names: &[Bytes]) -> Result<Option<TreeFile>, Error> {
         let read_file = async {
-            let mut inode = directory;
-            for name in names {
-                let call = Call::Lookup { parent: inode, name: name.clone() };
-                inode = expect_reply!(self.send_call(call).await?, Entry)?.inode;
+            let Some((name, parent_names)) = names.split_last() else { return self.read_live_file(directory).await };
+            let mut parent = directory;
+            for name in parent_names {
+                parent = self.look_up_inode(parent, name).await?;
             }
-            self.read_live_file(inode).await
+            self.read_live_child(parent, name).await
         };
         ignore_absent(read_file.await)
+    }
+
+    async fn look_up_inode(&self, parent: Inode, name: &Bytes) -> Result<Inode, Error> {
+        Ok(expect_reply!(self.send_call(Call::Lookup { parent, name: name.clone() }).await?, Entry)?.inode)
+    }
+
+    /// A rename can replace the file between its lookup and its read. So only a lookup proves that `name` is absent.
+    pub(super) async fn read_live_child(&self, parent: Inode, name: &Bytes) -> Result<TreeFile, Error> {
+        for _ in 0..MAX_LOOKUP_COUNT {
+            match self.read_live_file(self.look_up_inode(parent, name).await?).await {
+                Err(error) if error.is_not_found() => {}
+                result => return result,
+            }
+        }
+        Err(NamespaceError::FileChanged.into())
     }
 
     pub(super) async fn read_snapshot_tree_file(&self, reference: SnapshotInode) -> Result<TreeFile, Error> {
@@ -152,8 +169,13 @@ impl AdminClient {
                     .filter(|batch| !batch.is_empty())
                     .ok_or(Error::UnexpectedReply)?;
                 for ((name, id), result) in batch.iter().zip(results) {
-                    let file = ignore_deleted(*id, self.complete_file(*id, result.map_err(Error::from)).await)?;
-                    children.extend(file.map(|file| (name.clone(), file)));
+                    let result = match (self.complete_file(*id, result.map_err(Error::from)).await, directory.id) {
+                        (Err(error), FileId::Live(parent)) if error.is_not_found() => {
+                            self.read_live_child(parent, name).await
+                        }
+                        (result, _) => result,
+                    };
+                    children.extend(ignore_deleted(*id, result)?.map(|file| (name.clone(), file)));
                 }
             }
         }

@@ -1,6 +1,10 @@
 //! Copies that share the data of their source.
 
 use std::collections::BTreeMap;
+use std::future::poll_fn;
+use std::pin::pin;
+use std::task::Poll;
+use std::time::Duration;
 
 use bytes::Bytes;
 use futures_util::future::join_all;
@@ -9,6 +13,7 @@ use pandofs_client::{AttributeChanges, Client, Credentials, FileKind, Inode, Nam
 use pandofs_fsck::check_cluster;
 use pandofs_protocol::{Call, Reply, Snapshot, mode_bits};
 
+use crate::fallbacks::run_script;
 use crate::fixture::{AUSTIN, MUNICH, get_received_bytes, list_names, run_test};
 
 const MIB: usize = 1 << 20;
@@ -194,5 +199,34 @@ fn the_owner_restores_the_extended_attributes_of_a_read_only_file() {
         user.set_attributes(inode, AttributeChanges { mode: Some(0o444), ..Default::default() }).await.unwrap();
         assert_eq!(restore_path(&user, &snapshot, &split_path("f"), ExistingNames::Replace).await.failures, []);
         assert_eq!(describe_tree(&user, "f").await, expected);
+    });
+}
+
+#[test]
+fn a_clone_has_a_file_that_a_rename_replaces_at_any_step() {
+    run_test(9, async |fixture| {
+        let (client, saver) = (fixture.create_client(AUSTIN), fixture.create_client(AUSTIN));
+        run_script(&fixture, &saver, "", "mkdir a; write a/f").await;
+        for (source, suffix) in [("a", "/f"), ("a/f", "")] {
+            for save_index in 0.. {
+                let (target, mut step_count) = (format!("copy-{}-{save_index}", source.len()), 0);
+                let mut clone = pin!(clone_path(&client, source, &target));
+                let report = loop {
+                    if let Poll::Ready(report) = poll_fn(|context| Poll::Ready(clone.as_mut().poll(context))).await {
+                        break report;
+                    }
+                    fixture.cluster.simulation.sleep(Duration::from_millis(20)).await;
+                    if step_count == save_index {
+                        run_script(&fixture, &saver, "", "write new; mv new a/f").await;
+                    }
+                    step_count += 1;
+                };
+                assert_eq!((report.file_count, &report.failures[..]), (1, &[][..]), "{target}");
+                client.read_file(format!("{target}{suffix}").as_bytes()).await.unwrap();
+                if step_count <= save_index {
+                    break;
+                }
+            }
+        }
     });
 }

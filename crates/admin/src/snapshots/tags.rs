@@ -5,7 +5,7 @@
 //! | `NAME` | The tree of a tag |
 //! | `.record-INODE` | The [`TagRecord`] of the tag whose top directory is INODE, as JSON. Its owner has created the tag. A retirement can add [`LOSS_XATTR`]. It is empty until the tree is filled |
 //! | `.source-INODE` | The path of the source, if some users could not reach it. Only the others can read this file |
-//! | `.incomplete-NUMBER` | A tree that is being created or deleted |
+//! | `.incomplete-NUMBER` | A tree that is being created, or deleted if NUMBER is its inode |
 //!
 //! A tree gets its name by a rename, as the last step. So no site shows a part of it, and it unites with no concurrent tag.
 
@@ -15,10 +15,10 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use pandofs_client::{Error, NamespaceError, OpenOptions, PathComponent, XattrMode};
-use pandofs_progress::{SITE_QUERY_TIMEOUT, SyncError, format_site_name, list_reported_positions};
+use pandofs_progress::{SITE_QUERY_TIMEOUT, SyncError, format_site_name, get_site_position, list_reported_positions};
 use pandofs_protocol::{
     AttributeChanges, Call, Credentials, FileKind, Inode, Ownership, Rename, Snapshot, TAG_DIRECTORY_NAME, VersionId,
-    validate_snapshot_name,
+    get_inode_origin, validate_snapshot_name,
 };
 use pandofs_runtime::codec::encode;
 use pandofs_transport::SiteId;
@@ -80,6 +80,8 @@ pub enum TagError {
     Changed { actual: String, expected: String },
     #[error("{0}")]
     Call(String),
+    #[error("{name:?} belongs to a `tag create` at {site}, which can have succeeded; delete it at that site")]
+    ForeignCreation { name: String, site: String },
 }
 
 impl From<Error> for TagError {
@@ -179,6 +181,9 @@ impl AdminClient {
             return Err(TagError::NotOwner(name.into()));
         }
         let incomplete_name = format!("{INCOMPLETE_PREFIX}{top}");
+        if name.starts_with(INCOMPLETE_PREFIX) && name != incomplete_name {
+            self.check_creating_site(name, top).await?;
+        }
         match client.rename_tag(tags, name, &incomplete_name).await {
             Err(Error::Namespace(NamespaceError::AlreadyExists)) if name == incomplete_name => {}
             Err(Error::Namespace(NamespaceError::NotPermitted)) => return Err(TagError::NotOwner(name.into())),
@@ -186,6 +191,19 @@ impl AdminClient {
         }
         client.remove_incomplete_tree(tags, &incomplete_name).await?;
         Ok(tag)
+    }
+
+    /// Only the site that has created `top` knows whether its creation has failed, until that site is retired.
+    async fn check_creating_site(&self, name: &str, top: Inode) -> Result<(), TagError> {
+        let origin = get_inode_origin(top);
+        if origin != self.get_site() {
+            let position = get_site_position(self.get_router(), self.get_site(), SITE_QUERY_TIMEOUT).await?;
+            if position.retirements.get_final_cut(origin).is_none() {
+                let site = format_site_name(&self.list_site_names().await?, origin);
+                return Err(TagError::ForeignCreation { name: name.into(), site });
+            }
+        }
+        Ok(())
     }
 
     /// Marks the tag of a file whose directories from the root down are `ancestors`.

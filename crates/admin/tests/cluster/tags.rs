@@ -1,5 +1,10 @@
 //! Immutable clones in `/.tags`.
 
+use std::future::poll_fn;
+use std::pin::pin;
+use std::task::Poll;
+use std::time::Duration;
+
 use pandofs_admin::{AdminClient, Tag, TagError};
 use pandofs_client::{AttributeChanges, Client, Credentials, Error, Inode, NamespaceError, OpenOptions, XattrMode};
 use pandofs_fsck::check_cluster;
@@ -186,5 +191,26 @@ fn a_tag_that_has_lost_data_with_its_site_fails_its_verification() {
         for (source, target) in [(".tags/first", "b"), (".tags/first/f", "g")] {
             assert!(clone_path(&reader, source, target).await.failures[0].1.contains("has lost data"));
         }
+    });
+}
+
+#[test]
+fn another_site_deletes_an_unfinished_tag_only_after_the_retirement_of_its_creator() {
+    run_test(9, async |fixture| {
+        let [austin, munich] = [AUSTIN, MUNICH].map(|site| AdminClient::new(&fixture.create_client(site)));
+        run_script(&fixture, &munich, "", "mkdir a/d/e/f").await;
+        let mut creation = pin!(create_tag(&munich, "first", "a"));
+        let name = loop {
+            assert!(poll_fn(|context| Poll::Ready(creation.as_mut().poll(context))).await.is_pending());
+            fixture.cluster.simulation.sleep(Duration::from_secs(1)).await;
+            if let Some(tag) = austin.list_tags().await.unwrap().pop() {
+                break tag.name;
+            }
+        };
+        let expected = TagError::ForeignCreation { name: name.clone(), site: "munich".into() };
+        assert_eq!(austin.delete_tag(&name).await, Err(expected));
+        retire_munich(&fixture).await;
+        austin.delete_tag(&name).await.unwrap();
+        assert_eq!(austin.list_tags().await.unwrap(), []);
     });
 }

@@ -111,6 +111,15 @@ pub struct AttributeUpdate {
     pub xattrs: Vec<(Bytes, Option<Bytes>)>,
     /// Only in the first update of a directory. See [`Operation::get_new_fileset`](crate::Operation::get_new_fileset).
     pub fileset: FilesetId,
+    /// Only for a directory. An extension of the stream item has it.
+    pub widening: Option<Widening>,
+}
+
+/// States that a change of ownership admits every user whom its directory has admitted since an earlier change.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Widening {
+    /// That earlier change, or `None` for the creation of the directory.
+    pub since: Option<Timestamp>,
 }
 
 impl AttributeUpdate {
@@ -177,13 +186,22 @@ impl From<StoredUpdate> for AttributeUpdate {
             StoredMtime::Assigned(time) => (Some(time), 0),
             StoredMtime::Anchored(time, anchor) => (Some(time), anchor),
         };
-        Self { ownership, observed_ownership, atime, mtime, mtime_anchor, xattrs, fileset: FilesetId::ROOT }
+        Self {
+            ownership,
+            observed_ownership,
+            atime,
+            mtime,
+            mtime_anchor,
+            xattrs,
+            fileset: FilesetId::ROOT,
+            widening: None,
+        }
     }
 }
 
 impl From<AttributeUpdate> for StoredUpdate {
     fn from(
-        AttributeUpdate { ownership, observed_ownership, atime, mtime, mtime_anchor, xattrs, fileset: _ }: AttributeUpdate,
+        AttributeUpdate { ownership, observed_ownership, atime, mtime, mtime_anchor, xattrs, fileset: _, widening: _ }: AttributeUpdate,
     ) -> Self {
         let ownership = match (ownership, observed_ownership) {
             (None, _) => StoredOwnership::Unchanged,

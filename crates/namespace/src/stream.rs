@@ -34,6 +34,7 @@ const FILESET_TAG: u8 = 3;
 const DISCARDED_VERSION_TAG: u8 = 8;
 const PARENT_PATH_HASH_TAG: u8 = 9;
 const OWNERSHIP_TAG: u8 = 16;
+const WIDENING_TAG: u8 = 24;
 
 /// What the origin states about an operation.
 #[derive(Default)]
@@ -92,6 +93,9 @@ pub(crate) fn encode_operation(operation: &Operation, annotations: &Annotations,
     discarded_version.iter().for_each(|version| extensions.set(DISCARDED_VERSION_TAG, version));
     parent_path_hash.iter().for_each(|path_hash| extensions.set(PARENT_PATH_HASH_TAG, path_hash));
     context.iter().flat_map(|context| context.ownership).for_each(|each| extensions.set(OWNERSHIP_TAG, &each));
+    if let Change::DirectoryAttributes(update) = &operation.change {
+        update.widening.iter().for_each(|widening| extensions.set(WIDENING_TAG, widening));
+    }
     encode(&(STREAM_VERSION | flags, operation, listing_changes, context, extensions))
 }
 
@@ -188,6 +192,9 @@ fn decode_current_version(body: &[u8]) -> Result<(Operation, Annotations), Decod
     ) = decode(body)?;
     context.iter_mut().for_each(|context| context.ownership = extensions.get(OWNERSHIP_TAG));
     extensions.get(FILESET_TAG).into_iter().for_each(|fileset| operation.set_new_fileset(fileset));
+    if let Change::DirectoryAttributes(update) = &mut operation.change {
+        update.widening = extensions.get(WIDENING_TAG);
+    }
     let (predecessor, path_hash) = (extensions.get(PREDECESSOR_TAG), extensions.get(PATH_HASH_TAG));
     if let Some(Predecessor { inode, .. }) = predecessor {
         probe!("namespace.predecessor_received" with (operation.inode, inode));

@@ -78,8 +78,8 @@ impl SnapshotCall {
 /// Why other users can have had access to a directory since a snapshot.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct AccessHistory {
-    /// It has had a `chmod`, `chown` or `chgrp`, even if a later one has reverted that.
-    pub is_reassigned: bool,
+    /// It can have admitted a user whom a `chmod`, `chown` or `chgrp` has then excluded.
+    pub is_narrowed: bool,
     /// It has had a rename, even if a later one has reverted that.
     pub is_moved: bool,
 }

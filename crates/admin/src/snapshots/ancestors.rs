@@ -96,7 +96,7 @@ impl AdminClient {
             if history.is_moved {
                 guards = Guards::new(self.get_credentials().uid);
             }
-            if !history.is_reassigned {
+            if !history.is_narrowed {
                 guards = guards.with_guard(guard);
             }
         }

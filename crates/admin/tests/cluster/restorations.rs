@@ -170,6 +170,43 @@ fn a_subdirectory_that_was_public_since_the_snapshot_is_restricted() {
 }
 
 #[test]
+fn a_subdirectory_is_restricted_only_if_its_parent_has_admitted_further_users() {
+    let cases = [
+        ("chmod a 750", false),
+        ("chmod a 770; chmod a 550", false),
+        ("chmod a 755; chmod a 750; chmod a 750", true),
+        ("chown a 2; chown a 1", true),
+        ("chgrp a 2; chgrp a 1", true),
+        ("mv a old; mkdir a/b; chmod a 700", true),
+    ];
+    for ((script, is_restricted), is_restored) in cases.into_iter().flat_map(|case| [(case, false), (case, true)]) {
+        run_test(7, async |fixture| {
+            let [austin, munich] = [AUSTIN, MUNICH].map(|site| AdminClient::new(&fixture.create_client(site)));
+            run_script(&fixture, &austin, "", "mkdir a/b; write a/b/f; chown a 1; chgrp a 1; chmod a 750").await;
+            austin.create_snapshot("first", None).await.unwrap();
+            fixture.cluster.wait_for_replication().await;
+            let restore = async |client: &AdminClient| {
+                let snapshot = client.list_snapshots().await.unwrap().remove(0);
+                restore_path(client, &snapshot, &split_path("a"), ExistingNames::Replace).await.restricted_paths
+            };
+            // The other site merges all changes in one cut.
+            fixture.cluster.simulation.partition_sites(&[&[AUSTIN], &[MUNICH]]);
+            if is_restored {
+                run_script(&fixture, &austin, "", "mv a moved").await;
+                assert_eq!(restore(&austin).await, [""; 0]);
+            }
+            run_script(&fixture, &austin, "", &format!("rm a/b/f; {script}")).await;
+            fixture.cluster.simulation.heal_network();
+            fixture.cluster.wait_for_replication().await;
+            fixture.cluster.simulation.partition_sites(&[&[AUSTIN], &[MUNICH]]);
+            for client in [&austin, &munich] {
+                assert_eq!(restore(client).await, Vec::from_iter(is_restricted.then_some("a/b")), "{script}");
+            }
+        });
+    }
+}
+
+#[test]
 fn only_a_restoration_in_place_reverts_a_later_chmod() {
     run_test(8, async |fixture| {
         let root = AdminClient::new(&fixture.create_client(AUSTIN));

@@ -68,9 +68,11 @@ impl Mutation<'_, '_> {
         let is_chmod = update.ownership.is_some_and(|new| (new.uid, new.gid) == (previous.uid, previous.gid));
         let own_causes = (is_chmod && members.union.is_some()).then(|| self.create_first_stamp().timestamp);
         // Each member of a union gets the update, and keeps it if they separate.
+        let can_widen = members.union.is_none() && self.service.store.router.network.get_protocol_gate().is_open();
         for &mut (member, ref mut header) in &mut members.headers {
             let mut update = update.clone().observe_member(&header.attributes.common.ownership, previous);
             own_causes.into_iter().for_each(|timestamp| update.lift_own_causes(timestamp));
+            update.widening = update.ownership.filter(|_| can_widen).and_then(|new| header.find_widening(new));
             let plan = self.execute_call(&Call::SetDirectoryAttributes { inode: member, update })?;
             for delta in list_own_deltas(&plan, member) {
                 write_directory_access_race(member, header, &delta, &mut |write| self.transaction.write(home, write));

@@ -1,8 +1,8 @@
 //! The header of a directory partition, and the deltas that change it.
 
 use pandofs_crdt::{
-    AccessRegister, Change, DirectoryAttributes, DirectoryMtime, DirectoryState, FilesetId, Inode, ListingChange,
-    Operation, Ownership, Stamp, Union,
+    AccessRegister, AssignmentKind, Change, DirectoryAttributes, DirectoryMtime, DirectoryState, FilesetId, Inode,
+    ListingChange, Operation, Ownership, Stamp, Timestamp, Union, Widening, is_barrier, is_narrowing,
 };
 use pandofs_protocol::{Attributes, DirectoryTimes, FileKind, FileTime};
 use pandofs_runtime::codec::Extensions;
@@ -12,6 +12,8 @@ use super::{PathHash, decode_stored};
 
 const PATH_HASH_TAG: u8 = 0;
 const FILESET_TAG: u8 = 1;
+/// The newest change of ownership that has a [`Widening`], and that.
+const WIDENING_TAG: u8 = 2;
 const ROOT_OWNERSHIP: Ownership = Ownership { uid: 0, gid: 0, mode: 0o1777 };
 const MAX_CTIME_LAG_NANOSECONDS: u64 = 1_000_000_000;
 
@@ -76,6 +78,30 @@ impl Header {
         self.attributes.common.ownership.get_value()
     }
 
+    /// The current changes of ownership, each replaced by the earlier one from which on it has only admitted further users. Empty if
+    /// the directory has never excluded a user whom it had admitted.
+    pub(crate) fn list_last_narrowings(&self) -> Vec<Timestamp> {
+        let assignments = Vec::from_iter(self.attributes.common.ownership.list_current_assignments());
+        let widening = self.extensions.get::<(Timestamp, Widening)>(WIDENING_TAG);
+        match (&assignments[..], widening) {
+            ([(.., AssignmentKind::Initial, _)], _) => Vec::new(),
+            ([(timestamp, ..)], Some((widened_at, widening))) if *timestamp == Some(widened_at) => {
+                Vec::from_iter(widening.since)
+            }
+            _ => assignments.into_iter().filter_map(|(timestamp, ..)| timestamp).collect(),
+        }
+    }
+
+    /// That of a change of the ownership to `new`, for a directory that is in no union.
+    pub(crate) fn find_widening(&self, new: Ownership) -> Option<Widening> {
+        let (register, old) = (&self.attributes.common.ownership, self.get_ownership());
+        let is_unraced = register.list_current_assignments().count() == 1 && register.get_assigned_value() == old;
+        // `is_narrowing` counts an owner as a member of the group.
+        let keeps_owner = [0, new.uid].contains(&old.uid) || !is_barrier(new);
+        (is_unraced && keeps_owner && !is_narrowing(old, new))
+            .then(|| Widening { since: self.list_last_narrowings().pop() })
+    }
+
     /// `None` for a directory from formats 1 to 3, until a call needs its hash.
     pub(crate) fn get_path_hash(&self, directory: Inode) -> Option<PathHash> {
         if directory == Inode::ROOT { Some(PathHash::ROOT) } else { self.extensions.get(PATH_HASH_TAG) }
@@ -97,6 +123,7 @@ impl Header {
         }
         merge_path_hash(&mut self.extensions, delta.extensions.get(PATH_HASH_TAG));
         merge_fileset(&mut self.extensions, delta.extensions.get(FILESET_TAG));
+        merge_widening(&mut self.extensions, delta.extensions.get(WIDENING_TAG));
         self.attributes.merge_mtime(&delta.listing.mtime);
         delta.listing.merged_at.into_iter().for_each(|stamp| self.attributes.common.update_ctime(stamp));
     }
@@ -229,6 +256,12 @@ impl HeaderDelta {
         };
         let mut delta = Self { attributes: Some(attributes), ..Self::default() };
         merge_fileset(&mut delta.extensions, operation.get_new_fileset());
+        if let Change::DirectoryAttributes(update) = &operation.change {
+            merge_widening(
+                &mut delta.extensions,
+                update.widening.map(|widening| (operation.stamp.timestamp, widening)),
+            );
+        }
         Some(delta)
     }
 
@@ -261,6 +294,7 @@ impl HeaderDelta {
         self.state = other.state.or(self.state);
         self.merge_path_hash(other.extensions.get(PATH_HASH_TAG));
         merge_fileset(&mut self.extensions, other.extensions.get(FILESET_TAG));
+        merge_widening(&mut self.extensions, other.extensions.get(WIDENING_TAG));
         self.file_count += other.file_count;
         self.subdirectory_count += other.subdirectory_count;
         self.listing.mtime.merge(&other.listing.mtime);
@@ -287,6 +321,12 @@ fn merge_path_hash(extensions: &mut Extensions, path_hash: Option<PathHash>) {
 /// Only the creation of a directory names its fileset.
 fn merge_fileset(extensions: &mut Extensions, fileset: Option<FilesetId>) {
     fileset.iter().for_each(|fileset| extensions.set(FILESET_TAG, fileset));
+}
+
+fn merge_widening(extensions: &mut Extensions, widening: Option<(Timestamp, Widening)>) {
+    if let Some(widening) = widening.filter(|&each| Some(each) > extensions.get(WIDENING_TAG)) {
+        extensions.set(WIDENING_TAG, &widening);
+    }
 }
 
 fn copy_ownership(ownership: &AccessRegister) -> DirectoryAttributes {

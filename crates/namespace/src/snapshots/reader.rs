@@ -223,14 +223,19 @@ impl SnapshotReader<'_> {
         Ok(self.list_ownerships(&file.ok_or(Error::NotFound)?).skip(1).collect())
     }
 
-    /// Whether the owner, group or mode of the live `directory` has been assigned since the snapshot, even to their earlier values.
-    pub fn has_reassigned_access(&self, directory: Inode) -> bool {
-        let list_assignments = |Partition { header, .. }: Partition| {
-            let assignments = header.attributes.common.ownership.list_current_assignments();
+    /// Whether the live `directory` can have admitted a user since the snapshot whom it now excludes.
+    pub fn has_narrowed_access(&self, directory: Inode) -> bool {
+        let earlier = load_partition(directory, |key| self.rows.get(key), |key| self.rows.get(key));
+        let latest = self.load_latest_partition(directory);
+        let list_assignments = |partition: &Partition| {
+            let assignments = partition.header.attributes.common.ownership.list_current_assignments();
             Vec::from_iter(assignments.filter_map(|(timestamp, ..)| timestamp))
         };
-        let earlier = load_partition(directory, |key| self.rows.get(key), |key| self.rows.get(key));
-        list_assignments(earlier) != list_assignments(self.load_latest_partition(directory))
+        let is_widened = || {
+            let narrowings = latest.header.list_last_narrowings();
+            latest.union.is_none() && (narrowings.is_empty() || narrowings == earlier.header.list_last_narrowings())
+        };
+        list_assignments(&earlier) != list_assignments(&latest) && !is_widened()
     }
 
     fn load_latest_partition(&self, directory: Inode) -> Partition {

@@ -231,8 +231,8 @@ impl NamespaceService {
         timestamp: u64,
     ) -> SnapshotResult<Reply> {
         self.store.reads.wait_for_acknowledged(shard).await?;
-        let is_reassigned =
-            self.read_as_of(shard, user, timestamp, |reader| Ok(reader.has_reassigned_access(directory))).await?;
+        let is_narrowed =
+            self.read_as_of(shard, user, timestamp, |reader| Ok(reader.has_narrowed_access(directory))).await?;
         let (history, key) = (self.get_site_history(), RowKey::Directory(directory).encode());
         let earlier = history.get_as_of(ShardId::TOPOLOGY, key.clone(), timestamp);
         let later = history.get_later_values(ShardId::TOPOLOGY, vec![key], timestamp, 0);
@@ -242,7 +242,7 @@ impl NamespaceService {
             placement.creation.is_none().then_some(placement.timestamp)
         };
         let is_moved = find_last_move(earlier) != find_last_move(later.pop().and_then(|values| values.live));
-        Ok(Reply::AccessHistory(AccessHistory { is_reassigned, is_moved }))
+        Ok(Reply::AccessHistory(AccessHistory { is_narrowed, is_moved }))
     }
 
     /// Returns the timestamp of `files`, whose home must be `shard`.

@@ -55,7 +55,10 @@ impl TreeCopy<'_> {
                 exposure = exposure.to_moved(Guards::new(self.client.get_credentials().uid));
             }
             let (guards, children) = self.select_guards(&mut target, &sources, &exposure.bypassed_barriers).await?;
-            was_open = history.is_reassigned && exposure.depends_on_barrier(target.source.attributes.get_ownership());
+            if let Some(existing) = target.existing.as_ref().filter(|existing| existing.is_directory()) {
+                let guard = (!history.is_narrowed).then(|| existing.attributes.get_ownership());
+                was_open = exposure.bypasses_barrier(guard, target.source.attributes.get_ownership());
+            }
             Ok((self.prepare_directory(&target, &guards, children).await?, sources, later_ownerships, guards))
         };
         let (PreparedDirectory { inode, mut children, narrowed }, sources, later_ownerships, guards) =

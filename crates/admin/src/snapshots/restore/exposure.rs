@@ -39,9 +39,10 @@ impl Exposure {
         Self::new(self.barriers.clone(), no_guards)
     }
 
-    /// Whether a `chmod` of a directory whose source has `ownership` can have admitted a further user.
-    pub fn depends_on_barrier(&self, ownership: Ownership) -> bool {
-        !self.stable_guards.implies_search(ownership)
+    /// Whether an existing directory can have admitted a user whom `barrier` excludes. `guard` is its ownership, unless it has been
+    /// wider since the snapshot.
+    pub fn bypasses_barrier(&self, guard: Option<Ownership>, barrier: Ownership) -> bool {
+        !guard.into_iter().fold(self.stable_guards.clone(), Guards::with_guard).implies_search(barrier)
     }
 
     /// That of the entries of a directory whose source has `ownership`. `was_open` tells whether it has admitted further users.

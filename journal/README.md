@@ -64,6 +64,7 @@ describe the code as it was when they were written. [The manual](../README.md#do
 - [Named snapshots](snapshots.md)
 - [Clones and tags](clones-and-tags.md)
 - [Restorations and copies that destroy and expose nothing](safe-copies.md)
+- [What a later `chmod` protects in a snapshot](snapshot-permissions.md)
 - [Filesets, quotas and the writing site](filesets.md)
 
 ## Open files and the mount

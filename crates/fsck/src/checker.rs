@@ -140,6 +140,7 @@ impl SiteChecker {
                 decode::<LoggedMove>(value)?;
             }
             RowKey::VacatedName(_) => decode::<pandofs_crdt::VacatedName>(value).map(drop)?,
+            RowKey::FormerName(_) => decode::<Vec<pandofs_namespace::rows::NameLoss>>(value).map(drop)?,
             RowKey::RacedName(_) => decode::<(pandofs_namespace::rows::NameRace, u64)>(value).map(drop)?,
             RowKey::UnpublishedRestriction(_) => {}
             RowKey::FormerAccess { .. } => decode::<pandofs_namespace::rows::FormerAccess>(value).map(drop)?,

@@ -16,6 +16,7 @@ pub(crate) fn is_site_local(key: &[u8]) -> bool {
                 | RowKey::Truncated(_)
                 | RowKey::TokenSecret
                 | RowKey::VacatedName(_)
+                | RowKey::FormerName(_)
                 | RowKey::RacedName(_)
                 | RowKey::FormerAccess { .. }
                 | RowKey::RemoteUnlink(_)

@@ -11,14 +11,18 @@ use pandofs_chunks::ChunkError;
 use pandofs_client::{
     AccessMask, AttributeChanges, Client, Credentials, Error, FileKind, Inode, NamespaceError, Rename,
 };
+use pandofs_namespace::rows::RowKey;
 use pandofs_progress::{get_site_position, retire_sites, wait_for_merges};
-use pandofs_protocol::{Call, MAX_MANUAL_SNAPSHOT_COUNT, Snapshot, SnapshotKind, find_snapshot};
+use pandofs_protocol::{Call, Location, MAX_MANUAL_SNAPSHOT_COUNT, Snapshot, SnapshotKind, find_snapshot};
 use pandofs_runtime::disk::Disk;
 use pandofs_runtime_sim::LinkConditions;
 use pandofs_server::NodeOptions;
+use pandofs_storage::KeyRange;
+use pandofs_store::SiteSnapshot;
 use pandofs_transport::{ShardId, SiteId};
 
 use crate::clones::restore_path;
+use crate::fallbacks::run_script;
 use crate::fixture::{
     AUSTIN, COLLECTION_TIME, Fixture, MUNICH, rename_path, run_test, run_test_with_options, run_test_with_sites,
 };
@@ -409,6 +413,37 @@ fn a_restriction_of_a_removed_successor_outlasts_its_history() {
                 fixture.sleep(Duration::from_millis(200)).await;
             }
         }
+    });
+}
+
+#[test]
+fn a_lost_name_is_recorded_for_as_long_as_an_earlier_snapshot_exists() {
+    run_test_with_sites(7, &["austin"], NodeOptions::default(), async |fixture| {
+        let root = fixture.create_admin(AUSTIN);
+        let user = AdminClient::new(&root.with_credentials(Credentials::new(1000, 1000, Vec::new())));
+        let count_rows = async || {
+            fixture.sleep(COLLECTION_TIME).await;
+            let (rows, mut row_count) =
+                (SiteSnapshot::create(&fixture.cluster.administrator, AUSTIN).await.unwrap(), 0);
+            let range = KeyRange::with_prefix([RowKey::FormerName(Location::new(Inode::ROOT, "")).encode()[0]]);
+            for shard in fixture.cluster.layout.list_shards() {
+                row_count += rows.scan_page(shard, range.clone()).await.unwrap().len();
+            }
+            rows.close().await;
+            row_count
+        };
+        run_script(&fixture, &root, "", "write a; write b; write public").await;
+        let first = root.create_snapshot("first", None).await.unwrap();
+        run_script(&fixture, &root, "", "write new-1; mv new-1 public; rm public").await;
+        run_script(&fixture, &root, "", "write new-2; mv new-2 a; chmod a 600; rm a").await;
+        let second = root.create_snapshot("second", None).await.unwrap();
+        run_script(&fixture, &root, "", "write new-3; mv new-3 b; chmod b 600; rm b").await;
+        assert_eq!(count_rows().await, 2);
+        root.delete_snapshot(&first).await.unwrap();
+        assert_eq!(count_rows().await, 1);
+        assert_eq!(read_path(&user, &second, "b").await, Err(NamespaceError::AccessDenied.into()));
+        root.delete_snapshot(&second).await.unwrap();
+        assert_eq!(count_rows().await, 0);
     });
 }
 

@@ -8,7 +8,7 @@ const GROUP_READ: u32 = 0o040;
 const OTHERS_READ: u32 = 0o004;
 
 impl Ownership {
-    pub(super) fn is_readable_by_all(self) -> bool {
+    pub fn is_readable_by_all(self) -> bool {
         self.mode & GROUP_READ != 0 && self.mode & OTHERS_READ != 0
     }
 }

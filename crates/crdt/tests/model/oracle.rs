@@ -184,7 +184,10 @@ fn resolve_file(inode: Inode, mut changes: Vec<(Timestamp, &FileChange)>) -> Vec
                 }
             }
             FileChange::PreferLink(link_id) => drop(preferred_links.insert(timestamp.origin, link_id)),
-            FileChange::SetAttributes { .. } | FileChange::InheritAccess(_) | FileChange::Restrict(_) => {}
+            FileChange::SetAttributes { .. }
+            | FileChange::InheritAccess(_)
+            | FileChange::Restrict(_)
+            | FileChange::Track => {}
         }
     }
     let is_unpinned_replacement = |each: &&Tombstone| {

@@ -30,6 +30,7 @@ use crate::lineage::Lineage;
 use crate::locks::get_file_lock;
 use crate::overflow::Selection;
 use crate::rows::RowKey;
+use crate::snapshots::former_names::TrackedState;
 use crate::stream::peek_inode;
 use crate::touches::{TouchAnnotations, TouchLog};
 use crate::writes::{FileSummary, FileTotals, write_file};
@@ -325,7 +326,9 @@ impl Output {
             }
             self.touches.record_endings(&record, operation);
             self.inherited_access.extend(record.list_inherited_access(operation.stamp.timestamp, change));
+            let tracked = TrackedState::new(&record);
             self.relocations.apply_operation(&mut record, operation);
+            tracked.write_losses(&record, operation.stamp.timestamp, &mut |write| self.writes.push(write));
             self.touches.record_write(&record, operation);
             has_move |= matches!(change, FileChange::Link { .. });
         }

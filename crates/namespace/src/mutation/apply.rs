@@ -1,7 +1,8 @@
 //! Turns a plan into the writes and stream items of its transaction.
 
 use pandofs_crdt::{
-    Collision, CollisionChange, DirectoryState, EntryChange, FileUpdate, Inode, ListingChange, Plan, Stamp, UnionChange,
+    Collision, CollisionChange, DirectoryState, EntryChange, FileUpdate, Inode, ListingChange, Plan, Stamp, Timestamp,
+    UnionChange,
 };
 use pandofs_protocol::NameHash;
 use pandofs_store::{Interrupt, LockMode, Write};
@@ -12,6 +13,7 @@ use super::Mutation;
 use super::view::LockedHeader;
 use crate::locks::get_file_lock;
 use crate::rows::{Counts, HeaderDelta};
+use crate::snapshots::former_names::TrackedState;
 use crate::stream::publish_operation;
 use crate::union::successors::write_successor;
 use crate::writes::{
@@ -116,10 +118,13 @@ impl Mutation<'_, '_> {
         if Some(*inode) == *self.new_inode {
             self.transaction.lock(shard, get_file_lock(*inode), LockMode::Exclusive)?;
         }
-        let mut totals = FileTotals::new(self.transaction.get_timestamp());
+        let timestamp =
+            Timestamp { time: self.transaction.get_timestamp(), origin: self.service.store.site, sequence: 0 };
+        let mut totals = FileTotals::new(timestamp.time);
         let write = &mut |write: Write<&[u8]>| self.transaction.write(shard, write);
         let copies = write_file(*inode, before.as_ref().map(FileSummary::new), after, &mut totals, write);
         totals.write_rows(write);
+        before.as_ref().map(TrackedState::new).unwrap_or_default().write_losses(after, timestamp, write);
         let results =
             copies.into_iter().map(|copy| self.transaction.lock(shard, get_file_lock(copy), LockMode::Exclusive));
         results.fold(Ok(()), Result::and)

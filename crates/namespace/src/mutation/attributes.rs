@@ -82,6 +82,15 @@ impl Mutation<'_, '_> {
         Ok(members.combine_headers().to_attributes(inode, members.union.as_deref()))
     }
 
+    /// Adds the operations for [`Plan::list_files_to_track`].
+    pub(super) fn track_files(&self, plan: &mut Plan) {
+        if self.service.store.router.network.get_protocol_gate().is_open() {
+            for inode in plan.list_files_to_track() {
+                append_file_change(plan, inode, get_next_stamp(plan), |_| FileChange::Track);
+            }
+        }
+    }
+
     /// Locks the name as `mkdir` does, so that no merge places another directory there meanwhile.
     fn change_access_class(&mut self, inode: Inode, class: AccessClass) -> CallResult<()> {
         if inode == Inode::ROOT {

@@ -390,6 +390,7 @@ impl Mutation<'_, '_> {
         self.apply_filesets(call, &mut plan)?;
         self.keep_union_access(&mut plan)?;
         self.repeat_restrictions(&mut plan)?;
+        self.track_files(&mut plan);
         plan.directories.iter_mut().for_each(|(inode, record)| self.state.prepare_directory(*inode, record, time));
         plan.files.iter_mut().for_each(|update| self.state.prune_xattrs(self.shard, &mut update.after));
         Ok(plan)

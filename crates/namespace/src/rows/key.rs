@@ -46,6 +46,7 @@ const UNION_ACCESS_RACE: u8 = 35;
 const SUCCESSOR: u8 = 36;
 const SEARCH_ACCESS: u8 = 37;
 const FORMER_ACCESS: u8 = 38;
+const FORMER_NAME: u8 = 39;
 const DISPLACED: u8 = 40;
 const VACATED_NAME: u8 = 41;
 const TOUCHED: u8 = 42;
@@ -68,6 +69,7 @@ pub const HISTORY_TAGS: HistoryTags = HistoryTags::new(&[
     UNION,
     COLLISION,
     UNION_SCAN,
+    FORMER_NAME,
 ]);
 
 const HEADER: u8 = 0;
@@ -123,6 +125,7 @@ pub enum RowKey {
     Successor(Inode),
     SearchAccess(Inode),
     VacatedName(Location),
+    FormerName(Location),
     Unlinked(PathHash, NameHash),
     Truncated(Inode),
     Usage { fileset: FilesetId, uid: u32 },
@@ -201,6 +204,7 @@ impl RowKey {
             Self::SearchAccess(inode) => encode_prefix(&[SEARCH_ACCESS], *inode, &[]),
             Self::UnionScan(inode) => encode_prefix(&[UNION_SCAN], *inode, &[]),
             Self::VacatedName(location) => encode_location(&[VACATED_NAME], location, &[]),
+            Self::FormerName(location) => encode_location(&[FORMER_NAME], location, &[]),
             Self::Unlinked(path_hash, name_hash) => {
                 join_fields([&[UNLINKED], &path_hash.0, &name_hash.0.to_be_bytes()])
             }
@@ -265,6 +269,7 @@ impl RowKey {
             (CONFLICT, rest) => Some(Self::Conflict { is_directory, location: decode_location(rest)? }),
             (COLLISION, rest) => Some(Self::Collision(Collision { is_directory, location: decode_location(rest)? })),
             (VACATED_NAME, rest) => decode_location(rest).map(Self::VacatedName),
+            (FORMER_NAME, rest) => decode_location(rest).map(Self::FormerName),
             (UNION, []) => Some(Self::Union(inode)),
             (UNION_ACCESS_RACE, []) => Some(Self::UnionAccessRace(inode)),
             (SUCCESSOR, []) => Some(Self::Successor(inode)),
@@ -435,6 +440,10 @@ pub(crate) mod ranges {
         KeyRange { start: encode(&(hash.0 << HASH_SHIFT).to_be_bytes()).into(), ..KeyRange::with_prefix(encode(&[])) }
     }
 
+    pub fn get_former_name_range() -> KeyRange {
+        KeyRange::with_prefix([FORMER_NAME])
+    }
+
     pub fn get_union_range() -> KeyRange {
         KeyRange::with_prefix([UNION])
     }
@@ -596,6 +605,7 @@ mod tests {
             RowKey::UnionAccessRace(inode),
             RowKey::Successor(inode),
             RowKey::VacatedName(location.clone()),
+            RowKey::FormerName(location.clone()),
             RowKey::Entry(location),
             RowKey::Counts,
             RowKey::Unlinked(PathHash::ROOT.append_name(b"d"), NameHash(5)),

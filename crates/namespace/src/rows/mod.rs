@@ -44,6 +44,7 @@
 //! | `Successor` | `24` deleted member of a union that remained | a remaining member, and the timestamp of the deletion | each partition |
 //! | `RacedName` | `1F` inode of a file | [`NameRace`], and the time of its merge | the file's home |
 //! | `VacatedName` | `29` parent hash name | [`VacatedName`](pandofs_crdt::VacatedName) | the partition of the name |
+//! | `FormerName` | `27` parent hash name | a list of [`NameLoss`] | the home of each file that has lost the name |
 //! | `Unlinked` | `2C` path hash of a directory, name hash | [`DiscardedVersion`] | the directory's home, and the partition of the name |
 //! | `Truncated` | `2D` inode | [`DiscardedVersion`] | the inode's home |
 //! | `Usage` | `33` fileset, uid | [`Usage`] of the shard's file records; absent if zero | every data shard |
@@ -84,6 +85,8 @@ pub use crate::filesets::policies::PolicyRegister;
 use crate::format::fallbacks::RetainedVersion;
 pub use crate::format::fallbacks::decode_displaced_row;
 pub use crate::rewrites::{DiscardedVersion, PathHash, Predecessor};
+pub use crate::snapshots::former_names::NameLoss;
+use crate::snapshots::former_names::combine_name_losses;
 use crate::touches::decode_touches;
 
 #[derive(Serialize, Deserialize)]
@@ -186,6 +189,7 @@ pub fn combine_deltas(key: &[u8], value: Option<&[u8]>, deltas: &[&[u8]]) -> Opt
             deltas.iter().for_each(|delta| usage += decode_stored(delta));
             (usage != Usage::default()).then(|| encode(&usage))
         }
+        Some(RowKey::FormerName(_)) => combine_name_losses(value, deltas),
         _ => panic!("the row {key:?} takes no deltas"),
     }
 }

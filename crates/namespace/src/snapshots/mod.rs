@@ -1,5 +1,6 @@
 //! Named snapshots: their creation and deletion, their schedule, and reads of the tree as of one.
 
+pub(crate) mod former_names;
 mod reader;
 mod reads;
 pub(crate) mod schedule;

@@ -3,13 +3,13 @@
 use std::convert::Infallible;
 
 use bytes::Bytes;
-use pandofs_crdt::{Attributes, FileKind, FileRecord, Inode, Location, Ownership, Union};
+use pandofs_crdt::{Attributes, FileKind, FileRecord, Inode, Location, Ownership, Tombstone, Union};
 use pandofs_protocol::{AccessMask, DirectoryEntry, Error, NameHash, SourceFile, is_directory_inode};
 use pandofs_runtime::codec::decode;
 use pandofs_storage::{KeyRange, ScanLimit};
 use pandofs_store::{LockId, Row, RowsAsOf};
 
-use super::successors::DeletedFile;
+use super::successors::{DeletedFile, list_last_locations};
 use crate::application::NodeState;
 use crate::file::{File, RangeSource, RowSource, load_copy_owner};
 use crate::permissions::User;
@@ -247,10 +247,12 @@ impl SnapshotReader<'_> {
         let key = RowKey::File(inode).encode();
         let value = self.rows.get_live(&key).is_none().then(|| self.rows.get(&key)).flatten()?;
         let record = Some(decode_stored::<FileRecord>(&value)).filter(|record| record.kind == FileKind::Regular)?;
-        let list_locations = |record: FileRecord| Vec::from_iter(record.links.into_iter().map(|link| link.location));
-        let last_locations =
-            self.rows.get_latest(&key).map_or(Vec::new(), |value| list_locations(decode_stored(&value)));
+        let last_record: FileRecord = decode_stored(&self.rows.get_latest(&key).unwrap_or(value));
+        let is_later =
+            |tombstone: &Tombstone| record.tombstones.iter().all(|each| each.removed_at != tombstone.removed_at);
+        let locations =
+            record.links.iter().map(|link| &link.location).chain(list_last_locations(&last_record, is_later));
         let ownership = record.attributes.ownership.get_value();
-        Some(DeletedFile { inode, ownership, locations: list_locations(record), last_locations })
+        Some(DeletedFile { inode, ownership, locations: locations.cloned().collect() })
     }
 }

@@ -38,11 +38,16 @@ async fn list_rows(cluster: &SimulatedCluster, site: SiteId) -> Vec<Row> {
     rows
 }
 
-/// The rows of the namespace, other than those that an empty tree has, the bounded rows of moves and successors, and touches.
+fn is_kept_by_window(key: &RowKey) -> bool {
+    matches!(key, RowKey::Touched { .. } | RowKey::FormerName(_))
+}
+
+/// The rows of the namespace, other than those that an empty tree has, the bounded rows of moves and successors, and those that
+/// recovery windows keep.
 async fn list_variable_keys(cluster: &SimulatedCluster, site: SiteId) -> Vec<RowKey> {
     let keys = list_rows(cluster, site).await.into_iter().filter_map(|(key, _)| RowKey::decode(&key));
     keys.filter(|key| !matches!(key, RowKey::LoggedMove { .. } | RowKey::LoggedMoveCount))
-        .filter(|key| !matches!(key, RowKey::Successor(_) | RowKey::Touched { .. }))
+        .filter(|key| !matches!(key, RowKey::Successor(_)) && !is_kept_by_window(key))
         .filter(|key| !matches!(key, RowKey::Counts | RowKey::Header(Inode::ROOT) | RowKey::Split(Inode::ROOT)))
         .collect()
 }
@@ -57,7 +62,7 @@ pub async fn assert_collected(cluster: &SimulatedCluster) {
     cluster.simulation.sleep(NodeOptions::default().store.rewrite_window).await;
     for site in cluster.layout.list_sites() {
         let mut keys = list_rows(cluster, site).await.into_iter().filter_map(|(key, _)| RowKey::decode(&key));
-        assert_eq!(keys.find(|key| matches!(key, RowKey::Touched { .. })), None, "{site:?}");
+        assert_eq!(keys.find(is_kept_by_window), None, "{site:?}");
     }
 }
 

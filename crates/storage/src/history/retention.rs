@@ -42,6 +42,10 @@ impl Retention {
         self.horizon
     }
 
+    pub fn get_earliest(&self) -> u64 {
+        self.ranges.first().map_or(self.horizon, |range| *range.start())
+    }
+
     pub fn contains(&self, timestamp: u64) -> bool {
         self.find_latest(timestamp) == Some(timestamp)
     }

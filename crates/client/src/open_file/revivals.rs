@@ -2,11 +2,11 @@
 //!
 //! A revival must be the only commit of its call. So the members are split into *segments*, each of whose edits all precede
 //! those of the next, and these are committed in turn. A file that shares its segment is revived with its base alone, and
-//! the barrier then repeats the transaction.
+//! the barrier then repeats the transaction. A rewrite whose base has not arrived is revived empty instead.
 
 use std::ops::RangeInclusive;
 
-use pandofs_chunks::FileEditor;
+use pandofs_chunks::{ChunkEpochs, FileEditor, Manifest};
 use pandofs_protocol::{CommitTarget, Disposition, NewContent};
 use pandofs_runtime::probe;
 
@@ -64,19 +64,29 @@ impl Client {
 
     async fn revive_base(&self, Member { buffer, mut commit, .. }: Member, slot: &Slot) {
         probe!("client.base_revived");
-        let editor = FileEditor::new(self.shared.chunks.clone(), buffer.editor.get_base());
-        // This site can lack the chunks that the edits replace.
-        let Ok(Ok(manifest)) = self.get_runtime().run_with_timeout(self.get_timeouts().stall, editor.flush()).await
-        else {
-            return self.mark_stalled([&buffer], slot);
-        };
         let version = commit.version.as_mut().expect("a revival has a version");
+        let content = self.retain_base(buffer.editor.get_base()).await;
+        // The chunks that a rewrite replaces can be lost with their site, and the stall would then never end.
+        let is_emptied = content.is_none() && version.is_rewrite && !buffer.has_edits_in_base.get();
+        let content = if is_emptied { self.retain_base(Manifest::default()).await } else { content };
+        let Some((manifest, epochs)) = content else { return self.mark_stalled([&buffer], slot) };
         let mtime = TimeUpdate::At(buffer.lock_state().get_base().mtime);
-        version.content = NewContent { manifest: manifest.to_bytes(), mtime, epochs: editor.get_flushed_epochs() };
+        version.content = NewContent { manifest: manifest.to_bytes(), mtime, epochs };
         (version.is_mtime_explicit, version.has_only_stores) = (true, true);
         (version.atime, version.is_rewrite) = (None, false);
         (commit.disposition, commit.locks) = (Disposition::Keep, None);
         buffer.handle_access_event(AccessEvent::CommitSent(Disposition::Keep));
-        self.commit_members(vec![Member { buffer, commit, manifest: None }], slot).await;
+        let member = Member { buffer: buffer.clone(), commit, manifest: None };
+        if self.commit_members(vec![member], slot).await && is_emptied {
+            buffer.editor.rebase(manifest);
+        }
+    }
+
+    /// `None` if this site does not get the chunks of `base` soon.
+    async fn retain_base(&self, base: Manifest) -> Option<(Manifest, ChunkEpochs)> {
+        let editor = FileEditor::new(self.shared.chunks.clone(), base);
+        let manifest =
+            self.get_runtime().run_with_timeout(self.get_timeouts().stall, editor.flush()).await.ok()?.ok()?;
+        Some((manifest, editor.get_flushed_epochs()))
     }
 }

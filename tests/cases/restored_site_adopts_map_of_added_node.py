@@ -8,7 +8,7 @@ from pathlib import Path
 from common import IS_CONTROL, Cluster, Result, run_case, run_command, wait_until
 
 
-def check_restore(work_directory: Path, node_count: int = 6) -> Result:
+def check_restore(work_directory: Path, node_count: int = 6, drained_indexes: tuple[int, ...] = (-1,)) -> Result:
     cluster = Cluster(work_directory, f"--sites 2 --shards 3 --nodes {node_count}")
     nodes = [f"austin-{index}" for index in range(node_count)]
     (cluster.get_mount("austin") / "file").write_text("saved")
@@ -22,7 +22,8 @@ def check_restore(work_directory: Path, node_count: int = 6) -> Result:
     for node in nodes:
         cluster.run_dev("node start", node)
     cluster.run_dev("node add", "austin")
-    cluster.run_admin("node drain", nodes[-1], "--timeout", 50)
+    for index in drained_indexes:
+        cluster.run_admin("node drain", nodes[index], "--timeout", 50)
     time.sleep(5)
     for node in cluster.get_node_pids():
         if node.startswith("austin"):

@@ -22,10 +22,13 @@ It kept serving the later map, which stops emptied founders. In six runs of the 
 likely cause, which was not confirmed, is that a mount still adopts the later map from another site. The rule also cannot apply after `node remove`, because removed nodes are
 not asked. The restart would still be needed, so the change was not kept.
 
-A model tester showed that an added node which keeps its disk passes the later map on too (`restored_site_adopts_map_of_added_node`, expected to fail). No fix was
+A model tester showed that an added node which keeps its disk passes the later map on too (`restored_site_adopts_map_of_added_node`). No fix was
 built: the restored nodes then have the disks and answers of nodes that were replaced while they were down, which must adopt that map.
 
 In a later run, only one shard had no leader, because two of its replicas could not confirm their data. `status` named both nodes, and advised to retire the site if
 two disks were restored. Refusing each site with two old disks in a shard would pass the case, but would also end `node accept-loss` for them, which loses nothing if the third replica is complete.
+
+That case now passes, in 20 of 20 runs, because its topology shard keeps a leader and the site is refused. It fails on 0.4.0, and the change that made it pass was not traced.
+If two topology replicas have moved, that shard has no leader, so nothing can compare or store anything (`restored_site_adopts_moved_topology_shard`, expected to fail, 3 of 3 runs).
 
 **Test.** The case `restored_site_adopts_later_map`, and `a_node_finds_an_added_node_through_another_site_but_adopts_only_the_map_of_its_own`.

@@ -47,7 +47,9 @@ impl Buffer {
     /// Like [`Self::fence_handles`], but the content becomes a conflict copy. No commit may be running.
     pub fn fence_and_save_copy(self: &Rc<Self>) {
         let Some(batch) = self.start_commit() else { return };
-        let (copy, has_kept_edits) = (self.detach_edits(&batch), self.has_kept_edits());
+        // Kept edits have no handle that fails, and a job can unlock without another access to its mapping.
+        let (copy, is_unnoticed) =
+            (self.detach_edits(&batch), self.has_kept_edits() || batch.has_stores && batch.is_unguarded);
         let (buffer, registration) = (self.clone(), self.get_locks().get_registration());
         self.is_committing.set(true);
         self.fence_buffer(Error::Fenced);
@@ -58,8 +60,7 @@ impl Buffer {
                 Some(call) => buffer.client.send_call(call).await == Err(NamespaceError::LocksLost.into()),
                 None => false,
             };
-            // Kept edits have no handle that fails, so their drop is still reported.
-            if !has_lost_locks && copy.save_or_defer().await && !has_kept_edits {
+            if !has_lost_locks && copy.save_or_defer().await && !is_unnoticed {
                 buffer.get_table().unreported_drops.borrow_mut().retain(|&(_, id), _| id != buffer.id);
             }
             buffer.end_commit();

@@ -104,7 +104,9 @@ impl Buffer {
     /// The same before a change of another file, which waits neither in a truncation nor for the data of another site.
     pub async fn collect_earlier_stores(&self, is_in_truncation: bool) {
         let is_skipped = self.wait_until(|| is_in_truncation || self.has_activity(|each| each == Activity::DataWait));
-        if let Either::Left(_) = select(pin!(is_skipped), pin!(self.collect_stores())).await {
+        // The first collection must be dropped before the second starts, because it can hold a lock of the cache.
+        let is_abandoned = matches!(select(pin!(is_skipped), pin!(self.collect_stores())).await, Either::Left(_));
+        if is_abandoned {
             self.call_caches(|cache| cache.collect_stores()).await;
         }
     }

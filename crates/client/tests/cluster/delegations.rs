@@ -8,7 +8,7 @@ use pandofs_client::{Client, Error, Inode, LeasePolicy, OpenOptions, ThreadId};
 use pandofs_protocol::timing::{MAP_LEASE, WRITE_LEASE};
 use pandofs_transport::NodeId;
 
-use crate::fixture::{AUSTIN, Fixture, open_path, run_test};
+use crate::fixture::{AUSTIN, Fixture, MUNICH, generate_content, open_path, run_test};
 use crate::mapped_page::MappedFile;
 use crate::revival::LOCK;
 
@@ -241,6 +241,25 @@ fn the_close_of_another_thread_saves_no_part_of_an_append() {
         };
         join(closed_file.close_descriptor(LOCK.owner), append_last_part).await.0.unwrap();
         assert_eq!(other.read_file(b"f").await.unwrap().len(), 2 * part.len());
+    });
+}
+
+#[test]
+fn an_edit_of_remote_data_does_not_block_a_running_collection() {
+    run_test(6, async |fixture| {
+        fixture.create_client(MUNICH).write_file(b"f", &generate_content(100_000)).await.unwrap();
+        fixture.read_converged_files("").await;
+        let client = fixture.create_client(AUSTIN);
+        let MappedFile { file, page } = map_file(&client).await;
+        let collection_lock = page.collection_lock.lock().await;
+        let edit = async {
+            fixture.sleep(SECOND).await;
+            file.write_at(0, b"1").await.unwrap();
+            drop(collection_lock);
+        };
+        let calls = join(client.create_directory(Inode::ROOT, b"d", 0o755), edit);
+        let result = client.get_runtime().run_with_timeout(5 * SECOND, calls).await;
+        assert!(result.is_ok_and(|(creation, ())| creation.is_ok()));
     });
 }
 

@@ -23,6 +23,8 @@ pub struct Page {
     pub collection_count: Cell<usize>,
     pub size_update_delay: RefCell<Option<(SharedRuntime, Duration)>>,
     pub inode_lock: Arc<Mutex<()>>,
+    /// Held during a collection.
+    pub collection_lock: Mutex<()>,
 }
 
 pub struct MappedFile {
@@ -75,6 +77,7 @@ impl PageCache for Page {
 
     fn collect_stores(&self) -> LocalBoxFuture<'_, ()> {
         Box::pin(async {
+            let _guard = self.collection_lock.lock().await;
             self.collection_count.update(|count| count + 1);
             let dirty_bytes = self.bytes.borrow().clone().filter(|_| self.is_dirty.take());
             if let Some((file, bytes)) = self.file.upgrade().zip(dirty_bytes) {

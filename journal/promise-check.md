@@ -404,4 +404,8 @@ The random load on open files ran on the same commit:
 | `--seconds 1200 --seed 71000 --stacks` | All 277 rounds passed |
 | `--seed 72000 --sites 3 --mounts 2 --round-seconds 6 --faults partition,kill_node,pause_node` | **2 of 125 rounds failed,** by the [partial `writev`](bugs/open-files/other-site-continues-partial-append.md), which is partly open |
 
+The second ran again on `7bf2f39c`, on three cores of a machine with a load average of up to 155. **3 of 126 rounds failed,** all `site_appends` with `writev_many`.
+They reported `damaged_log` and `lost_write`. In repetitions of two of those seeds, each of 10 "lost" records had all its bytes in a file. Its parts were interleaved with those of another
+call of its mount, or it followed a partial record, after which the checker's 32-byte units are misaligned.
+
 Not checked: five sites, backlogs beyond about a million operations, permissions, upgrades, restores, and added sites and nodes.

@@ -16,6 +16,8 @@ A recall before the unlink was rejected: a return needs the inode lock, which th
 
 **Limit.** If the copy has a delegation, the first holder loses the locks that it has granted itself, and is fenced. If both have unsaved edits, one set becomes a conflict copy (`resolved_conflict_fences_second_writer`, expected to fail).
 The unlink of another mount waits for the holder only if the file's home shard coordinates it. Otherwise a store just after it can still lose that race.
+No byte is lost. Until the rename, the file and its copy are two files with different edits. Applying one set to the other's version would reorder overlapping writes and blend
+two databases. One delegation for both from the copy's first open would avoid that, but the job would have to follow a copy whose file still exists. Neither was built.
 
 **Cost.** One call for a holder that follows its file, and two if its own mount removes a file on which it has another version than the visible one.
 

@@ -23,6 +23,8 @@ Found by model testers, as two leads.
   data also crossed the WAN while a third site was cut off (`scratch_files_fill_link_beside_cut_off_site.py`). So it was undone.
 - **Failed fourth.** The exception applied only on nearly full disks, or if the last ended generation was 5 s old. Those three cases passed, but
   8 of 25 renamed files were still empty without a partition, on a busy machine, and 25 of 25 while a third site was cut off.
+- **Rejected, by reading.** Holding a creation back from the stream for 0.1 s delays every later operation of its shard, and a cut or a partition can still separate it from the unlink.
+  Keeping the edits in the mount until all sites have answered the unlink needs unbounded memory in a partition. Making `close` wait for that puts the WAN into each temporary file, against P8.
 - **Not tried.** Committing it, but neither fetching the version nor counting it as lag until a merge gives the file a name. The disks of its
   own site would still fill in a partition.
 - **Cost.** Any other unlinked file costs as much as a named one: it is committed and replicated, and its `close` can fail.

@@ -22,7 +22,13 @@ impl FileRecord {
         let (FileChange::Link { observed, .. } | FileChange::Unlink { observed, .. }) = change else { return None };
         let head = self.get_head_version().filter(|head| head.timestamp.origin == site && head.copy_inode.is_some())?;
         let has_raced = match change {
-            FileChange::Unlink { tombstone, .. } => !tombstone.has_observed(head.timestamp),
+            // A link that the writer had is no backup.
+            FileChange::Unlink { tombstone, .. } => {
+                let mut remaining =
+                    self.links.iter().map(|link| link.timestamp).filter(|each| !observed.contains(each));
+                !tombstone.has_observed(head.timestamp)
+                    && remaining.any(|each| each.origin != site && !head.follows_placement(each))
+            }
             _ => !context?.has_observed(timestamp, head.timestamp),
         };
         let link = self.links.iter().rfind(|link| observed.contains(&link.timestamp));
@@ -54,7 +60,7 @@ impl FileRecord {
         self.tombstones.iter().any(|each| each.is_replacement() && version.is_concurrent_with(each))
     }
 
-    /// Whether the remote `change` is a write that has raced a call by which `site` has taken a name from the file.
+    /// Whether the remote `change` is a write that has raced a rename or link of the file by `site`, which can have made a backup.
     pub fn is_write_to_vacated_name(
         &self,
         site: SiteId,
@@ -67,9 +73,7 @@ impl FileRecord {
                 || observed_unlinks.iter().any(|each| each.origin == site && *each >= call);
             call.origin == site && !is_observed
         };
-        let unlinks = self.tombstones.iter().filter(|each| each.is_unlink()).map(|each| each.removed_at);
         let is_created = |timestamp| self.versions.iter().any(|version| version.timestamp == timestamp);
-        let placements = self.links.iter().map(|link| link.timestamp).filter(|&each| !is_created(each));
-        !self.links.is_empty() && placements.chain(unlinks).any(is_raced)
+        self.links.iter().map(|link| link.timestamp).filter(|&each| !is_created(each)).any(is_raced)
     }
 }

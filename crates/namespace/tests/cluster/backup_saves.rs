@@ -125,3 +125,35 @@ fn racing_write_survives_the_next_rotation_before_its_site_has_merged_the_reuse_
         });
     }
 }
+
+#[test]
+fn write_that_races_an_unlink_gets_a_further_link_only_if_it_has_also_raced_the_remaining_one() {
+    for (creator_index, reuser_index, is_backup) in
+        [(0, 0, false), (1, 0, false), (2, 1, false), (0, 0, true), (1, 2, true)]
+    {
+        run_test(5, 4000, async |cluster, sessions| {
+            let ([p, q, _], creator) = (&sessions, &sessions[creator_index]);
+            let file = creator.create_file(ROOT, "a", "0").await.unwrap();
+            if !is_backup {
+                creator.link(file, ROOT, "b").await.unwrap();
+            }
+            merge_sites(cluster).await;
+            isolate_sites(&cluster.simulation);
+            q.write_file(file, "racing").await.unwrap();
+            if is_backup {
+                p.link(file, ROOT, "b").await.unwrap();
+            }
+            p.remove(ROOT, "a", false).await.unwrap();
+            merge_sites(cluster).await;
+            sessions[reuser_index].create_file(ROOT, "a", "1").await.unwrap();
+            merge_sites(cluster).await;
+            cluster.simulation.sleep(Duration::from_secs(1)).await;
+            merge_sites(cluster).await;
+            assert_eq!(
+                list_names(p, ROOT).await.len(),
+                if is_backup { 3 } else { 2 },
+                "{creator_index} {reuser_index}"
+            );
+        });
+    }
+}

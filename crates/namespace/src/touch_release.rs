@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::rc::Rc;
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -154,25 +155,18 @@ impl OriginRelease<'_> {
         // A file that was moved to its path is on another shard than its rewrite.
         let report = load_chain_report(self.state, self.store, self.shard, self.origin).await?;
         kept.activities.chain_starts.add_all(&report.starts);
-        self.trim_rows(expired, &kept, if knows_writers { report.known_through } else { 0 }).await
+        self.trim_rows(expired, kept, if knows_writers { report.known_through } else { 0 }).await
     }
 
     fn publish_report(&self, report: ChainReport) {
         self.state.chain_reports.borrow_mut().insert((self.shard, self.origin), report);
     }
 
-    async fn trim_rows(&self, mut range: KeyRange, kept: &KeptVersions, known_through: u64) -> Result<(), StoreError> {
-        while let Some(rows) = self.read_page(&mut range).await {
-            let mut writes = WriteBatch::default();
-            for (key, row) in rows {
-                let remaining = kept.trim_row(&row, known_through);
-                probe!("namespace.touch_kept_for_rewrite" if !remaining.touches.is_empty());
-                if remaining.touches.is_empty() {
-                    writes.push(Write::Delete { key });
-                } else if remaining != row {
-                    writes.push(Write::Put { key, value: remaining.encode() });
-                }
-            }
+    async fn trim_rows(&self, mut range: KeyRange, kept: KeptVersions, known_through: u64) -> Result<(), StoreError> {
+        let kept = Arc::new(kept);
+        while let Some(rows) = self.read_page(&mut range) {
+            let (runtime, kept) = (&self.store.router.runtime, kept.clone());
+            let writes = runtime.run_blocking(move || compute_trim_writes(rows, &kept, known_through)).await;
             if !writes.is_empty() && !self.store.attachments.is_retiring(self.shard, self.origin) {
                 commit_writes(self.store, self.shard, writes).await?;
             }
@@ -205,30 +199,58 @@ impl OriginRelease<'_> {
     }
 
     async fn select_versions(&self, expired: &KeyRange, recent: KeyRange, knows_writers: bool) -> KeptVersions {
-        let (mut chains, mut chain_starts, rewrite_window) =
-            (RewriteChains::default(), ChainStarts::default(), self.get_window());
-        self.visit_rows(expired.clone(), |row| chains.add_path_hashes(row)).await;
-        self.visit_rows(expired.clone(), |row| chains.add_expired_row(row)).await;
-        let mut add_start = |timestamp, name_bit| chain_starts.add_start(timestamp, name_bit, rewrite_window);
-        self.visit_rows(recent, |row| chains.add_recent_row(row, &mut add_start)).await;
+        let rewrite_window = self.get_window();
+        let chains = self.fold_rows(expired.clone(), RewriteChains::default(), RewriteChains::add_path_hashes).await;
+        let chains = self.fold_rows(expired.clone(), chains, RewriteChains::add_expired_row).await;
+        let add_recent_row = move |(chains, starts): &mut (RewriteChains, ChainStarts), row: &TouchRow| {
+            chains.add_recent_row(row, |timestamp, name_bit| starts.add_start(timestamp, name_bit, rewrite_window));
+        };
+        let (mut chains, chain_starts) = self.fold_rows(recent, (chains, ChainStarts::default()), add_recent_row).await;
         self.open_files.keys().for_each(|inode| chains.add_open_file(inode));
         let openings = self.writers.iter().map(|(&opened_at, state)| (opened_at, state.first_discard)).collect();
-        chains.select_versions(WriteActivities { rewrite_window, openings, chain_starts }, knows_writers)
+        let activities = WriteActivities { rewrite_window, openings, chain_starts };
+        self.store.router.runtime.run_blocking(move || chains.select_versions(activities, knows_writers)).await
     }
 
-    async fn visit_rows(&self, mut range: KeyRange, mut visit: impl FnMut(&TouchRow)) {
-        while let Some(rows) = self.read_page(&mut range).await {
-            rows.iter().for_each(|(_, row)| visit(row));
+    /// Decodes and visits the rows on another thread, because that would take a tenth of a busy event loop.
+    async fn fold_rows<T: Send + 'static>(
+        &self,
+        mut range: KeyRange,
+        mut total: T,
+        visit: impl Fn(&mut T, &TouchRow) + Copy + Send + 'static,
+    ) -> T {
+        while let Some(rows) = self.read_page(&mut range) {
+            let visit_page = move || {
+                rows.iter().for_each(|(_, value)| visit(&mut total, &TouchRow::decode(value)));
+                total
+            };
+            total = self.store.router.runtime.run_blocking(visit_page).await;
         }
+        total
     }
 
     /// Removes the first rows from `range`, and returns them. `None` if there are none.
-    async fn read_page(&self, range: &mut KeyRange) -> Option<Vec<(Bytes, TouchRow)>> {
-        self.store.router.runtime.yield_now().await;
+    fn read_page(&self, range: &mut KeyRange) -> Option<Vec<(Bytes, Bytes)>> {
         let rows = self.table.scan(range, PAGE_LIMIT);
         *range = range.start_after(&rows.last()?.0);
-        Some(rows.into_iter().map(|(key, value)| (key, TouchRow::decode(&value))).collect())
+        Some(rows)
     }
+}
+
+/// The writes that leave of the expired `rows` what `kept` needs.
+fn compute_trim_writes(rows: Vec<(Bytes, Bytes)>, kept: &KeptVersions, known_through: u64) -> WriteBatch {
+    let mut writes = WriteBatch::default();
+    for (key, value) in rows {
+        let row = TouchRow::decode(&value);
+        let remaining = kept.trim_row(&row, known_through);
+        probe!("namespace.touch_kept_for_rewrite" if !remaining.touches.is_empty());
+        if remaining.touches.is_empty() {
+            writes.push(Write::Delete { key });
+        } else if remaining != row {
+            writes.push(Write::Put { key, value: remaining.encode() });
+        }
+    }
+    writes
 }
 
 /// The position of the first discard that a file can succeed which `origin` has just opened, at `opened_at`.

@@ -171,6 +171,7 @@ class FeatureChecks:
 
     def check_followers(self: Any) -> None:
         appends = group_records([record for record in self.records["append"] if "saved_at" in record], "site", "name")
+        unsaved_appends = group_records([record for record in self.records["append"] if "saved_at" not in record], "mount", "name")
         for (client, name), records in group_records([record for record in self.records["follow"] if "tokens" in record], "client", "name").items():
             site, tokens = records[0]["site"], []
             final_tokens = self.trees.get(site, {}).get(f"site/{site}/{name}", {}).get("content", {}).get("tokens")
@@ -182,7 +183,11 @@ class FeatureChecks:
                 # A reader also sees the unsaved appends of its own mount, which an eviction can move and a failed close discards.
                 is_disturbed = any(fault["fault"] not in ONE_NODE_FAULTS for fault in list_overlapping(self.records["fault"], records[0]["start"] - 15, record["end"], site=site))
                 if final_tokens is not None and not is_disturbed:
-                    self.check_case("follower_reads_prefix", tokens == final_tokens[:len(tokens)], f"{client} read no prefix of {name}", record)
+                    # A later kill of that mount loses them too.
+                    lost_tokens = {append["token"] for append in unsaved_appends[record["mount"], name]
+                                   if self.overlaps_mount_fault(append["mount"], append["start"], append["end"], "kill_mount")} - set(final_tokens)
+                    kept_tokens = tokens[:-1] if tokens and tokens[-1] in lost_tokens else tokens
+                    self.check_case("follower_reads_prefix", kept_tokens == final_tokens[:len(kept_tokens)], f"{client} read no prefix of {name}", record)
 
     def check_watched(self: Any) -> None:
         writes = group_records([record for record in self.records["watched_write"] if "saved_at" in record], "mount")

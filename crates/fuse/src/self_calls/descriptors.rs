@@ -1,12 +1,13 @@
 //! Opens control descriptors. All descriptors here belong to the table of the [`ThreadPool`], and only its jobs use them.
 
 use std::os::fd::{AsFd, AsRawFd, BorrowedFd, FromRawFd, OwnedFd};
-use std::sync::{Arc, Mutex, MutexGuard, mpsc};
+use std::sync::{Arc, Mutex, MutexGuard, Weak, mpsc};
 use std::time::Duration;
 
 use nix::errno::Errno;
 use nix::fcntl::{OFlag, open, openat};
 use nix::sys::stat::Mode;
+use pandofs_runtime::HashMap;
 
 use super::pool::{Activity, ThreadPool};
 use crate::mount_paths::MountPaths;
@@ -24,12 +25,22 @@ pub(super) struct ControlDirectory {
     pub mount_paths: Arc<MountPaths>,
     /// A bind mount outside every namespace. It works after `umount --lazy`, and does not make `umount` fail.
     detached_mount: Mutex<Option<Arc<OwnedFd>>>,
+    descriptors: Mutex<HashMap<NodeId, Weak<ControlDescriptor>>>,
+    /// Held while idle descriptors are closed, so that no other job repeats its `open` before there is room.
+    closing_lock: Mutex<()>,
 }
 
 impl ControlDirectory {
     pub fn new(pool: Arc<ThreadPool>, mount_paths: Arc<MountPaths>, random_number: u64) -> Arc<Self> {
         let name = format!(".pandofs-control-{random_number:x}");
-        Arc::new(Self { name, pool, mount_paths, detached_mount: Mutex::default() })
+        Arc::new(Self {
+            name,
+            pool,
+            mount_paths,
+            detached_mount: Mutex::default(),
+            descriptors: Mutex::default(),
+            closing_lock: Mutex::default(),
+        })
     }
 
     /// Needs `CAP_SYS_ADMIN` and Linux 5.2. The FUSE session cannot end before [`Self::close_detached_mount`].
@@ -53,6 +64,17 @@ impl ControlDirectory {
     pub fn open_by_path(&self) -> nix::Result<OwnedFd> {
         let flags = OFlag::O_PATH | OFlag::O_DIRECTORY | OFlag::O_NOFOLLOW | OFlag::O_CLOEXEC;
         self.mount_paths.run_walk(|root| open(&root.join(&self.name), flags, Mode::empty()))
+    }
+
+    /// The next call on each of them opens it again.
+    fn close_idle_descriptors(&self) {
+        let _guard = lock_mutex(&self.closing_lock);
+        let descriptors = Vec::from_iter(lock_mutex(&self.descriptors).values().filter_map(Weak::upgrade));
+        for descriptor in descriptors {
+            let Ok(mut opened) = descriptor.opened.try_lock() else { continue };
+            let idle = opened.take_if(|(_, file)| Arc::strong_count(file) == 1);
+            drop((opened, idle));
+        }
     }
 
     fn get_descriptor(self: &Arc<Self>) -> nix::Result<Arc<OwnedFd>> {
@@ -85,7 +107,9 @@ pub(super) struct ControlDescriptor {
 
 impl ControlDescriptor {
     pub fn new(directory: Arc<ControlDirectory>, node: NodeId) -> Arc<Self> {
-        Arc::new(Self { directory, node, opened: Mutex::default() })
+        let descriptor = Arc::new(Self { directory, node, opened: Mutex::default() });
+        lock_mutex(&descriptor.directory.descriptors).insert(node, Arc::downgrade(&descriptor));
+        descriptor
     }
 
     /// Opens the node first, unless it is open with `access`.
@@ -93,7 +117,16 @@ impl ControlDescriptor {
         let mut opened = lock_mutex(&self.opened);
         let descriptor = match &*opened {
             Some((granted, descriptor)) if *granted >= access => descriptor.clone(),
-            _ => opened.insert(self.open_node(access)?).1.clone(),
+            _ => {
+                let result = self.open_node(access).or_else(|error| match error {
+                    Errno::EMFILE | Errno::ENFILE => {
+                        self.directory.close_idle_descriptors();
+                        self.open_node(access)
+                    }
+                    _ => Err(error),
+                });
+                opened.insert(result?).1.clone()
+            }
         };
         drop(opened);
         call(descriptor.as_fd())
@@ -116,6 +149,12 @@ impl ControlDescriptor {
 
 impl Drop for ControlDescriptor {
     fn drop(&mut self) {
+        let mut descriptors = lock_mutex(&self.directory.descriptors);
+        // The node can have a later descriptor.
+        if descriptors.get(&self.node).is_some_and(|descriptor| descriptor.strong_count() == 0) {
+            descriptors.remove(&self.node);
+        }
+        drop(descriptors);
         if let Some(opened) = lock_mutex(&self.opened).take() {
             drop(self.directory.pool.start_job(move || drop(opened)));
         }

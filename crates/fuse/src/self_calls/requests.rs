@@ -68,14 +68,14 @@ impl Context {
         self.mount.vfs.record_lookup(attributes.inode, node);
         self.mount.kernel_cache.expire_attributes(node);
         let mut entry = self.create_uncached_reply(attributes);
-        entry.attributes.ino = INodeNo(node);
+        (entry.node, entry.attributes.ino) = (node, INodeNo(node));
         Some(entry)
     }
 
     fn create_uncached_reply(&self, attributes: Attributes) -> TimedAttributes {
         let number = self.mount.kernel_cache.inode_numbers.narrow_number(attributes.get_inode_number());
         let attributes = FileAttr { ino: INodeNo(number), ..to_file_attr(&attributes) };
-        TimedAttributes { attributes, attribute_timeout: Duration::ZERO, entry_timeout: Duration::ZERO }
+        TimedAttributes { node: number, attributes, attribute_timeout: Duration::ZERO, entry_timeout: Duration::ZERO }
     }
 }
 
@@ -98,5 +98,10 @@ fn get_directory_attributes() -> TimedAttributes {
         blksize: 0,
         flags: 0,
     };
-    TimedAttributes { attributes, attribute_timeout: DIRECTORY_TIMEOUT, entry_timeout: DIRECTORY_TIMEOUT }
+    TimedAttributes {
+        node: CONTROL_DIRECTORY_NODE,
+        attributes,
+        attribute_timeout: DIRECTORY_TIMEOUT,
+        entry_timeout: DIRECTORY_TIMEOUT,
+    }
 }

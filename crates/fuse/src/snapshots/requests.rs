@@ -41,7 +41,7 @@ impl<R: ListingReply> Reply for EntriesReply<R> {
 /// The reply to a lookup has the id of the node as its `number`, so the kernel must not cache it: `cp -a` would lose hard links.
 fn create_attribute_reply(node: &SnapshotNode, number: u64) -> TimedAttributes {
     let attributes = FileAttr { ino: INodeNo(number), ..to_file_attr(node.get_attributes()) };
-    TimedAttributes { attributes, attribute_timeout: Duration::ZERO, entry_timeout: Duration::ZERO }
+    TimedAttributes { node: number, attributes, attribute_timeout: Duration::ZERO, entry_timeout: Duration::ZERO }
 }
 
 impl MountState {

@@ -70,7 +70,7 @@ pub(crate) fn put_attributes(body: &mut Vec<u8>, timed: &TimedAttributes) {
 /// `fuse_entry_out`. Node ids are never reused, so the generation is 0.
 pub(crate) fn put_entry(body: &mut Vec<u8>, timed: &TimedAttributes) {
     let timeouts = [timed.entry_timeout, timed.attribute_timeout];
-    body.put_u64_ne(timed.attributes.ino.0);
+    body.put_u64_ne(timed.node);
     body.put_u64_ne(0);
     timeouts.iter().for_each(|timeout| body.put_u64_ne(timeout.as_secs()));
     timeouts.iter().for_each(|timeout| body.put_u32_ne(timeout.subsec_nanos()));

@@ -39,11 +39,10 @@ So does `squashed_root_of_32_bit_program_is_checked`. The table of numbers follo
 
 | Attempt | Result |
 |---|---|
-| Refuse the request for the attributes | `stat`, `access`, `inotify_add_watch` and a path walk through the directory send the same `GETATTR`. Only `/proc` tells them apart, the last one [by the kernel stack](bugs/names-and-permissions/squashed-root-watches-searchable-directory.md). For an unknown thread, a refusal would also deny the permitted calls. |
+| Refuse the request for the attributes | `stat`, `access`, `inotify_add_watch` and a path walk through the directory send the same `GETATTR`. Only `/proc` tells them apart, the last one [by the kernel stack](bugs/names-and-permissions/squashed-root-watches-searchable-directory.md). For an unknown thread, a refusal also denies the permitted calls. |
+| Require read permission of an unknown thread, as a [review](review-of-replaced-tests.md#bugs-that-were-called-unfixable) has suggested | Built, and removed. The case passes, as do the 12 others of squashed root. But five of seven permitted commands then fail: `ls -l` beside a private file, an append to a file of mode 622, running a program of mode 711, `chmod` of the caller's own file of mode 200, and `test -e`, which reports an existing file as absent. That would affect every container whose mount runs in another PID namespace. |
 | Give the inode an unmapped group, for which root has no override | Not built. The kernel then refuses every write to it, for all users. |
 | Mount without `default_permissions` | `access` then sends a request, but `inotify_add_watch` sends none, and succeeds for every user. |
-
-A [review](review-of-replaced-tests.md#bugs-that-were-called-unfixable) holds that the refusal is a fix, although it denies `stat` too.
 
 ## A writer or a program keeps its mount's readers on its version
 

@@ -323,7 +323,7 @@ Two further model reviewers read the tests that later fixes changed. All are as 
 | Case | Verdict, by reading |
 |---|---|
 | `resumed_mount_refuses_fchmod_of_new_owner` | **Agreed,** unless a dead mount may block writers for good, or `default_permissions` goes. The kernel refuses before any request. The error has no effect, and an `fstat` ends it. |
-| `squashed_root_cannot_watch_outside_pid_namespace` | **Not agreed.** No exact answer is possible, but the leak can be closed. `read_required_access` could require read permission of an unidentified caller, as it already requires access to FIFOs and sockets. That caller's `stat` of an unreadable file would then fail, which is a clear error without effect. `access(W_OK)` would stay wrong. It was not tried. |
+| `squashed_root_cannot_watch_outside_pid_namespace` | **Not agreed.** No exact answer is possible, but the leak can be closed. `read_required_access` could require read permission of an unidentified caller, as it already requires access to FIFOs and sockets. That caller's `stat` of an unreadable file would then fail, which is a clear error without effect. `access(W_OK)` would stay wrong. It was [tried later](kernel-limits.md#squashed-root-passes-access-and-can-watch). |
 | `read_only_file_is_reported_writable` | **Not agreed.** Its entry shows a cost, and no attempt. The fix for snapshots would work for tags and filesets too, and a slow fix counts. Only callers that the mount cannot trace are beyond it. |
 
 ### Promises that became weaker

@@ -217,7 +217,9 @@ class FeatureChecks:
                     self.check_case("interrupted_lock_exclusion", previous["released_at"] <= record["acquired_at"], "two clients held one lock", previous, record)
             for record in records:
                 if record["outcome"] == "EINTR" and record["timeout_s"] == 2 and not list_overlapping(self.records["fault"], record["start"] - 20, record["end"], site=site):
-                    self.check_case("interrupted_lock_is_free", False, "a lock stayed taken for 2 s without a fault", record)
+                    # A holder whose own unlock is slow misses a time limit, and has not left its lock behind.
+                    has_slow_holder = any(min(holder["end"], record["end"]) - max(holder["acquired_at"], record["start"]) > 1 for holder in holders)
+                    self.check_case("holder_delay_interrupted_lock" if has_slow_holder else "interrupted_lock_is_free", False, "a lock stayed taken for 2 s without a fault", record)
                 elif record["timeout_s"] == 2:
                     self.check_case("interrupted_lock_is_free", True, "")
 

@@ -12,4 +12,4 @@ after its log and its table resumes the rebuild. The format of the records is un
 **Cost.** One small record for each append during a rebuild.
 
 **Tests.** `restart_during_rebuild_loses_leader`, and in the simulation `two_damaged_replicas_are_restored_after_a_restart_during_their_rebuild` and
-`two_replicas_that_are_being_rebuilt_do_not_continue_without_the_entries_of_the_third`.
+`two_replicas_that_are_being_rebuilt_do_not_continue_without_the_entries_of_the_third`. The first of those two fails without the fix. The case depends on timing, and passed five of five runs without it on a loaded machine.

@@ -20,6 +20,7 @@ mod scrub;
 mod segment;
 mod shipping;
 mod small_chunks;
+mod space_check;
 mod space_forecast;
 mod store;
 mod sweep;

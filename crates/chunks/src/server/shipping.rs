@@ -7,7 +7,7 @@
 //!
 //! Small chunks are tried in batches first. A commit whose chunks are at this site waits for nothing that a transfer holds.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
@@ -20,6 +20,7 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 use super::record::Record;
 use super::small_chunks::{ship_batch, split_into_batches};
+use super::space_check::lacks_space;
 use super::store::Store;
 use super::wan::Wan;
 use crate::chunk::{BLOCK_BYTES, ChunkId};
@@ -55,6 +56,8 @@ pub struct Shipping {
     /// For commits, until they turn out to need another site.
     local_budget: Arc<Semaphore>,
     local_page_slots: Semaphore,
+    /// Set from a write that has found no space until the next successful one.
+    has_refused_write: Cell<bool>,
 }
 
 impl Shipping {
@@ -66,6 +69,7 @@ impl Shipping {
             page_slots: RefCell::default(),
             local_budget: Semaphore::new(TRANSFER_BYTES).into(),
             local_page_slots: Semaphore::new(PAGE_CONCURRENCY),
+            has_refused_write: Cell::new(false),
             store,
             replicas,
             wan,
@@ -134,12 +138,20 @@ impl Shipping {
         acquire_permits(slots, 1).await
     }
 
+    /// A reader gets its bytes even if the site cannot store them, and a commit is not repeated without a caller.
+    fn needs_space_check(&self, purpose: Purpose) -> bool {
+        self.has_refused_write.get() && matches!(purpose, Purpose::Shipping { .. })
+    }
+
     async fn ensure_batch(
         self: Rc<Self>,
         chunks: Vec<ChunkId>,
         purpose: Purpose,
         epoch: u64,
     ) -> Result<Vec<ChunkId>, ChunkError> {
+        if self.needs_space_check(purpose) {
+            return Ok(chunks);
+        }
         let Some(_permit) = self.reserve_bytes(&chunks, purpose, epoch).await else { return Ok(Vec::new()) };
         ship_batch(&self.replicas, &self.wan, chunks, purpose, epoch).await
     }
@@ -183,9 +195,15 @@ impl Shipping {
         if holder_count == QUORUM && !purpose.is_read() {
             return Ok(());
         }
+        if self.needs_space_check(purpose) && Box::pin(lacks_space(replicas, chunk)).await {
+            return Err(ChunkError::NoSpace);
+        }
         let data = self.fetch_chunk(chunk, holder_count > 0, purpose).await?;
         let message = PutMessage::new(chunk, &data, epoch, replicas.get_placement_epoch());
         let result = replicas.write_chunk(&message).await;
+        if matches!(result, Ok(()) | Err(ChunkError::NoSpace)) {
+            self.has_refused_write.set(result.is_err());
+        }
         if result.is_err()
             && purpose.is_read()
             && let Some(proof) = chunk.create_proof(&data)

@@ -294,3 +294,32 @@ fn small_files_share_requests_and_an_unavailable_one_fails_alone() {
         }
     });
 }
+
+#[test]
+fn a_full_site_downloads_no_refused_chunks_until_it_has_space() {
+    for (file_count, length) in [(1, 16 * MIB), (256, 32 << 10)] {
+        Simulation::run(9, async |simulation| {
+            let cluster = Cluster::start(simulation, 2, 3).await;
+            let files = join_all((0..file_count).map(|_| cluster.write_file(length, ChunkOptions::default()))).await;
+            let nodes = Vec::from_iter(cluster.layout.list_nodes(REMOTE));
+            nodes.iter().for_each(|&node| cluster.get_disk(node).set_capacity(4 << 20));
+            let client = cluster.start_client(REMOTE, ChunkOptions::default());
+            let ship_files = async || {
+                let calls = files.iter().map(|(manifest, _)| client.ensure_content_local(manifest, HOME, PRIORITY));
+                join_all(calls).await.into_iter().collect::<Result<(), _>>()
+            };
+            for _ in 0..2 {
+                cluster.server_traffic.wan_received_bytes.take();
+                for _ in 0..10 {
+                    assert_eq!(ship_files().await, Err(ChunkError::NoSpace));
+                    simulation.sleep(Duration::from_millis(500)).await;
+                }
+            }
+            let byte_count = cluster.server_traffic.wan_received_bytes.get();
+            assert!(byte_count < MIB, "{byte_count} bytes have crossed the link for files of {length} bytes");
+
+            nodes[1..].iter().for_each(|&node| cluster.get_disk(node).set_capacity(1 << 30));
+            assert_eq!(ship_files().await, Ok(()));
+        });
+    }
+}

@@ -1,0 +1,20 @@
+# A move restricted a file that was saved and closed
+
+Found by a model tester.
+
+- **Symptom.** A site wrote, synced and closed files in a directory of mode 700, and created a marker for each. Another site moved each out when it saw the marker.
+  7 and 8 of 10 got mode 600. If the writer's mount was killed within 1 s of the `close`, so did a file that was moved 40 s later.
+- **Cause.** A merge takes a delegation that is not idle for [unsaved edits](../../private-directories.md#edits-that-are-not-yet-saved). Only the commit of a `close` marked it idle or returned it.
+  With nothing left to save there was no commit, and the mount returned the delegation after 1 s.
+- **Fix.** The release of the last writable handle commits the idle mark, in the background. An `open` for writing clears it, and an edit waits for that, as before.
+- **Cost.** One log write for each such `close`. These are the medians of 300 calls in three runs, with debug builds on a busy machine and disks in memory:
+
+  | Loop | Before | After |
+  |---|---|---|
+  | Create an empty file | 1.8 to 2.1 ms | 2.1 to 3.1 ms |
+  | Open, append, `fsync`, close | 2.3 to 2.6 ms | 3.3 to 3.8 ms |
+  | Open with `O_RDWR`, close | 0.6 to 0.7 ms | 1.4 to 1.7 ms |
+
+- **Rejected, by reading.** A return instead of the mark costs a second log write at the next `open`. A recall by the merge lets a silent mount delay all merges, and a killed one cannot answer.
+- **Limit.** `close` does not wait for the mark. The file is still restricted if its mount dies or is cut off before that commit, or if the file is open for writing without a write.
+- **Test.** `tests/cases/closed_file_is_restricted_by_move.py`.

@@ -10,4 +10,5 @@ Found by a model tester.
 - **Rejected, by reading.** A growing delay in the fetcher would resume late, and each attempt would still download a window of chunks.
 - **Cost.** Up to nine small queries for each chunk while the site is full. The check uses the uncompressed size, so up to 1 MiB of a disk can stay unused.
 - **Limit.** A quota that refuses writes although the file system reports free space still causes repeated downloads.
+- **Also seen.** On a busy machine, `full_site_keeps_deleted_file_beside_rewrites` left the site full in 2 of 7 runs with the fix, and in 1 of 6 without.
 - **Test.** `a_full_site_downloads_no_refused_chunks_until_it_has_space`.

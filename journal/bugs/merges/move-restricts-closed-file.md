@@ -16,5 +16,6 @@ Found by a model tester.
   | Open with `O_RDWR`, close | 0.6 to 0.7 ms | 1.4 to 1.7 ms |
 
 - **Rejected, by reading.** A return instead of the mark costs a second log write at the next `open`. A recall by the merge lets a silent mount delay all merges, and a killed one cannot answer.
-- **Limit.** `close` does not wait for the mark. The file is still restricted if its mount dies or is cut off before that commit, or if the file is open for writing without a write.
+- **Still open.** `close` does not wait for the mark. The file is still restricted if its mount dies or is cut off before that commit, or if the file is open for writing without a write.
+  The leader cannot tell such a handle from one with edits (`move_restricts_unwritten_open_file`). Not tried: an idle mark until the first edit, which would cost that edit a round trip.
 - **Test.** `tests/cases/closed_file_is_restricted_by_move.py`.

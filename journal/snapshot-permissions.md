@@ -25,6 +25,7 @@ of the snapshot. But a merge drafts its records before a snapshot that precedes 
 ## Cost
 
 A save by rename publishes one more operation. Other users need all shards of the site to read a deleted file of a snapshot.
+Restoring 102,400 deleted files to a new path took 21.9 s, and 19.0 s before. That is one run each of a debug build with 8 shards, on an overloaded machine.
 
 ## What remains
 

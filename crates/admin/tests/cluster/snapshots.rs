@@ -13,7 +13,9 @@ use pandofs_client::{
 };
 use pandofs_namespace::rows::RowKey;
 use pandofs_progress::{get_site_position, retire_sites, wait_for_merges};
-use pandofs_protocol::{Call, Location, MAX_MANUAL_SNAPSHOT_COUNT, Snapshot, SnapshotKind, find_snapshot};
+use pandofs_protocol::{
+    Call, Location, MAX_MANUAL_SNAPSHOT_COUNT, Snapshot, SnapshotCall, SnapshotKind, find_snapshot,
+};
 use pandofs_runtime::disk::Disk;
 use pandofs_runtime_sim::LinkConditions;
 use pandofs_server::NodeOptions;
@@ -445,6 +447,22 @@ fn a_lost_name_is_recorded_for_as_long_as_an_earlier_snapshot_exists() {
         root.delete_snapshot(&second).await.unwrap();
         assert_eq!(count_rows().await, 0);
     });
+}
+
+#[test]
+fn a_late_copy_of_a_creation_does_not_bring_back_a_deleted_snapshot() {
+    for site in [AUSTIN, MUNICH] {
+        run_test(8, async |fixture| {
+            let [creator, deleter] = [AUSTIN, site].map(|site| fixture.create_admin(site));
+            let call = Call::Snapshot(SnapshotCall::Create { id: 5, name: "first".into(), lifetime: None });
+            creator.send_call(call.clone()).await.unwrap();
+            fixture.cluster.wait_for_replication().await;
+            deleter.delete_snapshot(&get_snapshot(&deleter, "first").await).await.unwrap();
+            fixture.cluster.wait_for_replication().await;
+            creator.send_call(call).await.unwrap();
+            assert_eq!(creator.list_snapshots().await.unwrap(), []);
+        });
+    }
 }
 
 #[test]

@@ -135,6 +135,7 @@ impl NamespaceService {
             let snapshots = assign_distinct_names(snapshots, &state.site_names);
             match find_snapshot(&snapshots, name.as_bytes()) {
                 _ if snapshots.iter().any(|each| each.definition.id == id) => return Ok(None),
+                _ if store.shards.list_deleted_snapshot_ids().contains(&id) => return Ok(None),
                 Some(_) => return Err(Error::AlreadyExists),
                 None if kind == SnapshotKind::Manual && !has_room(&snapshots, owner_uid, is_for_tag) => {
                     return Err(Error::TooManySnapshots);

@@ -22,7 +22,7 @@ use tokio::sync::oneshot;
 use super::owners::list_retentions;
 use super::{RetainedHistory, RetentionOwner, create_retention_write};
 use crate::replication::log::Item;
-use crate::shard::rows::{SNAPSHOT_PREFIX, decode_stored};
+use crate::shard::rows::{DELETED_SNAPSHOTS_KEY, SNAPSHOT_PREFIX, decode_stored};
 use crate::transaction::body::scan_prefix;
 use crate::{Shards, Store, StoreError, VersionVector, Write, WriteBatch};
 
@@ -31,6 +31,7 @@ const EVENT_SUFFIX: u8 = 1;
 const CLOCK_QUERY_TIMEOUT: Duration = Duration::from_secs(2);
 /// Ends the wait of a request whose leader has been deposed.
 const JOB_TIMEOUT: Duration = Duration::from_secs(5);
+const MAX_DELETED_ID_COUNT: usize = 256;
 
 /// This is a streamed format.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -128,6 +129,24 @@ impl Shards {
         snapshots
     }
 
+    /// The ids of the last manual snapshots that were deleted, oldest first. A late copy of a request must not create one again.
+    pub fn list_deleted_snapshot_ids(&self) -> Vec<u64> {
+        let value = self.get_replica(ShardId::TOPOLOGY).borrow().table.get(DELETED_SNAPSHOTS_KEY);
+        value.map(|value| decode_stored(&value)).unwrap_or_default()
+    }
+
+    fn record_deleted_ids(&self, events: &[SnapshotEvent], writes: &mut WriteBatch) {
+        let new_ids = Vec::from_iter(events.iter().filter_map(|event| match event {
+            SnapshotEvent::Delete(definition) if event.is_published() => Some(definition.id),
+            _ => None,
+        }));
+        if !new_ids.is_empty() {
+            let ids = [self.list_deleted_snapshot_ids(), new_ids].concat();
+            let value = encode(&ids[ids.len().saturating_sub(MAX_DELETED_ID_COUNT)..].to_vec());
+            writes.push(Write::Put { key: Bytes::from_static(DELETED_SNAPSHOTS_KEY), value });
+        }
+    }
+
     /// For each retired site whose window is still retained, the timestamp of its first pin.
     pub fn list_retirement_pins(&self) -> Vec<(SiteId, u64)> {
         let retentions = list_retentions(&self.get_replica(ShardId::TOPOLOGY).borrow().table);
@@ -159,6 +178,7 @@ impl Shards {
         writes: &mut WriteBatch,
     ) -> Option<BTreeSet<u64>> {
         events.first()?;
+        self.record_deleted_ids(events, writes);
         let mut snapshots =
             BTreeMap::from_iter(self.list_snapshots().into_iter().map(|each| (each.definition.id, each)));
         for event in events {

@@ -21,6 +21,7 @@
 //! | `FB` `03` origin, on the topology shard | [`pandofs_data_sync::RecoveryPoints`] |
 //! | `FB` `05` id, on the topology shard | a snapshot (see `catalog`) |
 //! | `FB` `06`, on the topology shard | how far each origin had merged each other site at its merged position (see `cut_origins`) |
+//! | `FB` `07`, on the topology shard | the ids of the last deleted manual snapshots (see `catalog`) |
 //! | `FC`, on the topology shard | [`crate::Damage`] |
 //! | `FD` | the attachment epoch |
 //! | `FE` and any suffix | a site-local row of the application |
@@ -58,6 +59,7 @@ pub(crate) const RETENTION_OWNER_PREFIX: &[u8] = &[0xFB, 4];
 const RECOVERY_PREFIX: &[u8] = &[0xFB, 3];
 pub(crate) const SNAPSHOT_PREFIX: &[u8] = &[0xFB, 5];
 pub(crate) const OBSERVED_TIMES_KEY: &[u8] = &[0xFB, 6];
+pub(crate) const DELETED_SNAPSHOTS_KEY: &[u8] = &[0xFB, 7];
 pub(crate) const DAMAGE_KEY: &[u8] = &[0xFC];
 pub(crate) const ATTACHMENT_EPOCH_KEY: &[u8] = &[0xFD];
 

@@ -32,7 +32,8 @@ def fill_chunk_disk(cluster: Cluster) -> None:
     run_command("dd", "if=/dev/zero", f"of={disk / 'filler'}", "bs=1M", check=False)
     copy = run_command("dd", "if=/dev/urandom", f"of={probe}", "bs=1M", "count=64", "conv=fsync", check=False)
     assert "No space left" in copy.stdout, copy.stdout
-    probe.unlink()
+    # Its creation fails if a stalled file of root has had the refusal first.
+    probe.unlink(missing_ok=True)
 
 
 def write_edit(descriptor: int) -> None:

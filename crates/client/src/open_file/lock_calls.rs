@@ -97,8 +97,9 @@ impl Buffer {
         let collects_stores = || requires_stores || !client.list_savable_buffers().is_empty();
         let last_number = self.shared.counter.allocate_number();
         let had_edits = self.lock_state().is_dirty();
-        let is_writer =
-            is_exclusive || self.lock_state().iter_batches().any(|batch| batch.uninformed_handles.contains(&handle));
+        let is_writer = is_exclusive
+            || handle == self.get_deferring_handle()
+            || self.lock_state().iter_batches().any(|batch| batch.uninformed_handles.contains(&handle));
         let commit = async || {
             for buffer in group.list_buffers() {
                 buffer.save_edits(client, true).await?;

@@ -1,15 +1,16 @@
 //! The locks that the owners of one client hold on one file, with the POSIX rules for splitting and joining ranges.
 
-use super::state::HandleId;
+use pandofs_protocol::BufferId;
+
 use crate::{FileLock, LockOwner, LockRange};
 
 /// No process has this id.
 const DEFERRED_LOCK_PID: u32 = u32::MAX - 1;
 
-/// Stands for `lock` during its [deferred release](super::deferred_releases). Each handle has an owner for each mode, so that a
+/// Stands for `lock` during its [deferred release](super::deferred_releases). Each buffer has an owner for each mode, so that a
 /// shared lock replaces no exclusive one.
-pub(super) fn create_deferred_lock(lock: FileLock, handle: HandleId) -> FileLock {
-    let id = !(2 * handle + u64::from(lock.is_exclusive));
+pub(super) fn create_deferred_lock(lock: FileLock, buffer: BufferId) -> FileLock {
+    let id = !(2 * buffer.0 + u64::from(lock.is_exclusive));
     let owner = if matches!(lock.owner, LockOwner::Flock(_)) { LockOwner::Flock(id) } else { LockOwner::Fcntl(id) };
     FileLock { owner, pid: DEFERRED_LOCK_PID, ..lock }
 }

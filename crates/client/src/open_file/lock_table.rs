@@ -107,8 +107,14 @@ impl LockGroup {
         self.handle_locks.borrow_mut().entry(handle).or_default().insert_lock(lock);
     }
 
-    pub fn list_handle_locks(&self, handle: HandleId) -> Vec<FileLock> {
-        self.handle_locks.borrow().get(&handle).map(|locks| locks.0.clone()).unwrap_or_default()
+    pub fn list_handle_ranges(&self, handle: HandleId) -> Vec<(LockOwner, LockRange)> {
+        self.handle_locks
+            .borrow()
+            .get(&handle)
+            .iter()
+            .flat_map(|locks| &locks.0)
+            .map(|lock| (lock.owner, lock.range))
+            .collect()
     }
 
     pub fn remove_from_handles(&self, owner: LockOwner, range: LockRange) {

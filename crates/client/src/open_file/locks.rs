@@ -17,7 +17,7 @@ use super::buffer::{Activity, Buffer};
 use super::jobs::{Jobs, list_guarded_jobs};
 use super::lock_calls::Commit;
 use super::lock_guards::LockingHandle;
-use super::lock_set::{LockSet, is_deferred};
+use super::lock_set::LockSet;
 use super::lock_table::LockGroup;
 use super::lock_waits::LockWaiter;
 use super::state::{HandleId, Mover};
@@ -200,9 +200,7 @@ impl File {
 
     pub(super) fn start_handle_unlock(&self) -> impl Future<Output = Result<(), Error>> + use<> {
         let id = self.id;
-        let list_ranges =
-            move |group: &LockGroup| group.list_handle_locks(id).iter().map(|lock| (lock.owner, lock.range)).collect();
-        let unlock = self.has_locks().then(|| self.start_unlock(true, list_ranges));
+        let unlock = self.has_locks().then(|| self.start_unlock(true, move |group| group.list_handle_ranges(id)));
         async move { if let Some(unlock) = unlock { unlock.await } else { Ok(()) } }
     }
 
@@ -211,15 +209,19 @@ impl File {
     where
         F: FnOnce(&LockGroup) -> Vec<(LockOwner, LockRange)> + 'static,
     {
-        let (buffer, client, (sender, receiver)) = (self.buffer.clone(), self.get_caller().client, oneshot::channel());
+        let (buffer, client, (sender, mut receiver)) =
+            (self.buffer.clone(), self.get_caller().client, oneshot::channel());
         let (runtime, shard, id) = (client.get_runtime().clone(), client.get_home_shard(buffer.get_inode()), self.id);
         self.start_change(async move |group| {
             let release = Release { handle: id, ranges: list_ranges(group), ends_handle };
             let _ = sender.send(buffer.release_ranges(&client, release).await);
         });
-        let timeout = self.client.get_call_timeout();
+        let (buffer, timeout) = (self.buffer.clone(), self.client.get_call_timeout());
         self.client.run_detached(async move {
-            let reply = runtime.run_with_timeout(timeout, receiver).await;
+            let mut reply = runtime.run_with_timeout(timeout, &mut receiver).await;
+            while reply.is_err() && buffer.may_await_deferral() {
+                reply = runtime.run_with_timeout(buffer.client.get_timeouts().stall, &mut receiver).await;
+            }
             reply.ok().and_then(Result::ok).unwrap_or(Err(Error::OutcomeUnknown { shard }))
         })
     }
@@ -265,11 +267,10 @@ impl File {
 
 impl Buffer {
     /// Runs under [`LockGroup::change_lock`].
-    pub async fn release_ranges(self: &Rc<Self>, client: &Client, mut release: Release) -> Result<(), Error> {
+    pub async fn release_ranges(self: &Rc<Self>, client: &Client, release: Release) -> Result<(), Error> {
         let (group, saved) = (self.get_locks(), self.commit_or_fence(client, &release).await);
-        if saved == Ok(Commit::Deferred) {
-            let held = group.get_held_locks();
-            release.ranges.retain(|(owner, _)| !held.0.iter().any(|lock| lock.owner == *owner && is_deferred(lock)));
+        if saved == Ok(Commit::Deferred) && release.handle == self.get_deferring_handle() {
+            return Ok(());
         }
         let Release { handle, ranges, .. } = release;
         ranges.iter().for_each(|&(owner, range)| group.remove_from_handles(owner, range));

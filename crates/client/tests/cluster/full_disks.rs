@@ -133,7 +133,7 @@ fn a_deferred_release_ends_with_the_last_mapping() {
     run_test(7, async |fixture| {
         let [job, _] = start_jobs(&fixture, ["lock", "ledger"]).await;
         let (mapping, ledger) = defer_release(&job, &generate_content(100_000)).await;
-        assert_eq!(mapping.file.release_in_background().await, Err(ChunkError::NoSpace.into()));
+        mapping.file.release_in_background().await.unwrap();
         drop(mapping);
 
         let _lock = take_lock(&fixture.create_client(AUSTIN)).await;

@@ -325,12 +325,12 @@ impl AccessRegister {
         self.assignments.iter().find(|each| each.id.get_slot() == (Some(site), true))?.id.priority.get_timestamp()
     }
 
-    /// The sites of the calls and restrictions that give the value, and that a concurrent assignment can have failed to observe.
+    /// The calls and the causes of restrictions that give the value, and that a concurrent assignment can have failed to observe.
     /// Every such assignment has observed the calls before `horizon`.
-    pub fn list_unstable_sites(&self, horizon: u64) -> impl Iterator<Item = SiteId> {
+    pub fn list_unstable_calls(&self, horizon: u64) -> impl Iterator<Item = Timestamp> {
         let calls = self.list_current().filter(|each| each.id.kind != AssignmentKind::Initial);
         let calls = calls.filter_map(|each| each.id.priority.get_timestamp()).filter(move |each| each.time >= horizon);
-        calls.chain(self.restrictions.list_causes()).map(|each| each.origin)
+        calls.chain(self.restrictions.list_causes())
     }
 
     /// The timestamp of the newest current assignment that differs from the value, if concurrent ones disagree. Otherwise

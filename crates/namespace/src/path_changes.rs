@@ -97,8 +97,8 @@ pub struct FormerAccess {
     pub is_opening: bool,
     /// `ownership` without the restrictions.
     pub assigned: Ownership,
-    /// See [`pandofs_crdt::AccessRegister::list_unstable_sites`].
-    pub unstable_sites: Box<[SiteId]>,
+    /// See [`pandofs_crdt::AccessRegister::list_unstable_calls`].
+    pub unstable_calls: Box<[Timestamp]>,
 }
 
 /// Whether one of `origins` can have yet to observe a stored change.

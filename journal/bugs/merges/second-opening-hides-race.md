@@ -11,8 +11,13 @@
 | `overruled_opening_publishes_racing_write` | It counted a concurrent opening that a private mode or a restriction had overruled at the writer's site |
 
 **Fix.** The view has each member that the writer has merged, before or after the cut, and the homes report each member's register. A concurrent assignment replaces the former access
-of its own member only, and only if it must have observed all that gave this access. The `FormerAccess` row names the sites whose calls were unstable, or whose restrictions were in effect, for that purpose.
+of its own member only, and only if it must have observed all that gave this access. The `FormerAccess` row names the unstable calls and the restrictions for that purpose.
 The writer's own `chmod` of the member on its path still stands for all members, or `cp -a` would restrict the files that follow it.
+
+**A wrong first version** stored only the sites of those calls. A model tester ran `install -d` at two sites: its `chown` changed nothing, but overruled the other site's opening, and public files were restricted
+(`redundant_call_overrules_equal_opening`). A call now overrules an opening only if the writer has merged it, and not if the writer's own opening has followed it.
+
+**Remains.** By reading: the row lacks an overruling call that a later one has superseded without a change of the access. And the writer's own opening counts as following all that its site had merged at the start of the cut.
 
 **Cost.** The row grows by an ownership and a list that is usually empty. While a site is cut off, no call is stable, so more concurrent openings err on the safe side. Not measured.
 

@@ -303,7 +303,7 @@ impl OpeningCheck {
     }
 
     /// The assignments that `viewer` has instead of the former access of `member`. Each is concurrent with this site's change, and has
-    /// observed all that gave the former access. The viewer's own assignment of the member on the path stands for all members.
+    /// observed all that gave the viewer the former access. The viewer's own assignment of the member on the path stands for all members.
     fn list_replacements(&self, access: &ChangedAccess, member: Inode, viewer: Viewer) -> Vec<Ownership> {
         let Some(narrowing_sites) = &access.narrowing_sites else { return Vec::new() };
         let list_assignments = |directory| {
@@ -312,13 +312,19 @@ impl OpeningCheck {
             assignments.filter_map(|(timestamp, value, ..)| Some((timestamp?, value)))
         };
         let is_replacement = |&(timestamp, _): &(Timestamp, Ownership)| {
-            let is_concurrent = timestamp.origin != viewer.site
-                || get_origin(&self.origins, viewer.site).get_observed_time(self.site, timestamp.time)
-                    < access.changed_at.time;
-            is_concurrent
-                && timestamp.origin != self.site
+            // Only the merge records of the viewer tell what an assignment has observed.
+            let follows_call = |call: Timestamp| {
+                call.origin == timestamp.origin
+                    || timestamp.origin == viewer.site
+                        && call.time
+                            <= get_origin(&self.origins, viewer.site).get_observed_time(call.origin, timestamp.time)
+            };
+            let is_overruled_by = |&call: &Timestamp| viewer.has_observed(&self.origins, call) && !follows_call(call);
+            timestamp.origin != self.site
+                && !follows_call(access.changed_at)
                 && viewer.has_observed(&self.origins, timestamp)
-                && narrowing_sites.iter().chain(&access.former.unstable_sites).all(|&site| site == timestamp.origin)
+                && narrowing_sites.iter().all(|&site| site == timestamp.origin)
+                && !access.former.unstable_calls.iter().any(is_overruled_by)
         };
         let own = list_assignments(access.path_member).filter(|(timestamp, _)| timestamp.origin == viewer.site);
         list_assignments(member).chain(own).filter(is_replacement).map(|(_, value)| value).collect()
@@ -387,7 +393,7 @@ impl OpeningCheck {
     fn add_access(&self, copy: &JobTopology, view: &mut View, (member, path_member): (Inode, Inode), viewer: Viewer) {
         let observed_time = viewer.get_observed_time(&self.origins, self.site);
         let mut changes = copy.path_changes.list_former_accesses(member, observed_time);
-        let Some(&(changed_at, ref former)) = changes.next() else {
+        let Some(first @ &(changed_at, _)) = changes.next() else {
             if member == Inode::ROOT || self.input.tree.combine_members(copy, &[member]) != SearchAccess::Open {
                 view.path.directories.push((member, None));
             }
@@ -398,17 +404,15 @@ impl OpeningCheck {
             copy.path_changes.list_former_accesses(member, 0).next().is_some_and(|(first, _)| *first == changed_at);
         let narrowings = copy.path_changes.list_changes(member).filter(|key| key.former_parent.is_none());
         let narrowing_sites = narrowings.map(|key| key.timestamp.origin).filter(|&site| site != self.site);
-        view.changed_accesses.push(ChangedAccess {
-            index: view.path.directories.len(),
-            path_member,
-            changed_at,
-            former: former.clone(),
-            narrowing_sites: is_first.then(|| narrowing_sites.collect()),
-        });
-        view.path.directories.push((member, Some(former.ownership)));
+        let narrowing_sites = is_first.then(|| Vec::from_iter(narrowing_sites));
         // A later change can have superseded another site's call that the viewer has.
-        let superseding = changes.filter(|(_, former)| former.unstable_sites.iter().any(|&site| site != self.site));
-        view.path.directories.extend(superseding.map(|(_, former)| (member, Some(former.assigned))));
+        let is_seen = |&call: &Timestamp| call.origin != self.site && viewer.has_observed(&self.origins, call);
+        let superseding = changes.filter(|(_, former)| former.unstable_calls.iter().any(is_seen));
+        for (changed_at, former) in [first].into_iter().chain(superseding).cloned() {
+            let (index, narrowing_sites) = (view.path.directories.len(), narrowing_sites.clone());
+            view.path.directories.push((member, Some(former.ownership)));
+            view.changed_accesses.push(ChangedAccess { index, path_member, changed_at, former, narrowing_sites });
+        }
         view.path.unobserved_change = view.path.unobserved_change.max(Some(changed_at));
     }
 

@@ -123,7 +123,7 @@ impl Mutation<'_, '_> {
                 ownership: before.get_value(),
                 is_opening: has_new_ids || is_narrowing(after.get_value(), before.get_value()),
                 assigned,
-                unstable_sites: before.list_unstable_sites(horizon).collect(),
+                unstable_calls: before.list_unstable_calls(horizon).collect(),
             };
             let directory_lock =
                 self.transaction.lock(ShardId::TOPOLOGY, get_directory_lock(directory), LockMode::Shared);

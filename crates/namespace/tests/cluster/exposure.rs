@@ -286,6 +286,19 @@ fn second_change_of_access_does_not_hide_the_private_mode_that_it_supersedes() {
 }
 
 #[test]
+fn call_that_changes_nothing_overrules_no_opening_unless_the_writer_has_merged_it_afterwards() {
+    let (redundant, opening, write) = ("chmod team 750", "chmod team 755", (0, "create team/f new"));
+    for (steps, expected) in [
+        (&[(1, redundant), (0, redundant), (0, opening), write, (1, opening)][..], ""),
+        (&[(1, redundant), (0, "pull 1"), (0, opening), write, (1, opening)], ""),
+        (&[(2, redundant), (1, "pull 2"), (0, opening), write, (1, opening)], ""),
+        (&[(1, redundant), (0, opening), (0, "pull 1"), write, (1, opening)], "team/f=640"),
+    ] {
+        check_steps("mkdir open/d", steps, expected);
+    }
+}
+
+#[test]
 fn overruled_opening_of_a_third_site_does_not_publish_a_write() {
     for site_index in [0, 1] {
         let overruling =

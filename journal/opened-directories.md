@@ -40,8 +40,11 @@ cannot be told from secrets. Only its own later `chmod` shows that they are publ
 | Restrict any opened directory instead of the files | Not built. Nobody lifts that after a plain `chmod`, so it locks users out of what was published on purpose |
 | **Restrict a union, if the writer sees it and has yet to open its own member** | Chosen. The union would have stayed private anyway, had the opening come before the merge of that member |
 
-The restriction has the write as its only cause. Each `chmod` of a union lists its own timestamp as an observed cause, so it lifts those of its site in any order of delivery. Release 0.4.0 merges both operations alike.
+The restriction has the write as its only cause. Each `chmod` that opens a union to everybody lists its own timestamp as an observed cause, so it lifts those of its site in any order of delivery. Release 0.4.0 merges both operations alike.
 As that lift is no opening that anybody checks, a union's restriction is no barrier for the writes of other sites: those are restricted as files.
+
+At first, any opening restricted the union, and any `chmod` lifted that. A model tester raced a `chown` with a write and a `chmod 700`: the new owner outlived the lift, and read the write
+(`private_chmod_lifts_restriction_of_union`). Now both calls must admit everybody. Requiring an unchanged owner and group instead would have kept modes such as 750, but not the copies of root.
 
 Three real copies with `cp -a` and three with `tar`, of 360 files from two sites at a round trip of 250 ms, left 1 to 47 files restricted without this rule. The first version restricted none of those, but up to 19 of the
 40 files that the faster site wrote next. Both tools call `chown` first, which assigned the restricted mode and left no `FormerAccess` row. It leaves one now. Of twelve runs with two or three sites, one then had five restricted files, and the others none. Without the rule, each of the twelve had 1 to 86.
@@ -60,7 +63,7 @@ Not measured. By the code:
 - Other sites show the file until the restriction arrives. That takes a round trip, or as long as the site of the opening is cut off (`write_is_public_until_opening_site_merges_it`).
   If that site is retired first, nobody restricts the file. The second option would close this. In exactly that state the logs are not trimmed, so only its cost stands in the way.
   A `FormerAccess` row for each merged opening would close only the order in which the opening arrives first, and each site would add its own errors on the safe side. Neither was built.
-- A writer's own opening cannot lift the restriction of a file that an earlier cut has brought. That concerns a copy into a directory that only one site has created, and a writer that had yet to merge the union.
+- A writer's own opening cannot lift the restriction of a file that an earlier cut has brought. That concerns a copy into a directory that only one site has created, or that ends closed to some users, and a writer that had yet to merge the union.
   Until that opening, the state equals that of a secret in a directory that another site opens.
 - A site that has opened a union, and then writes there while another site's write restricts it, does not count as having seen it private. Otherwise the job that follows the faster copy would get private files.
 - By reading: a concurrent opening does not count while another site's narrowing of that directory is unstable, or its other change of the access was so at the opening. Nor does an equal move that is older than this site's and came in an earlier cut. Both err on the safe side.

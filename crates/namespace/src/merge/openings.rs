@@ -241,7 +241,7 @@ impl OpeningCheck {
     }
 
     /// The union that is restricted instead of the inode of `change`, because the site of `change` has created it too, and had yet to open it.
-    /// The union would have stayed private if this site had not merged that member. The `chmod` of that site lifts the restriction.
+    /// The union would have stayed private if this site had not merged that member. That site lifts the restriction by opening it to everybody, so the union must be public.
     fn find_union_restriction<'a>(
         &self,
         change: &ContentChange,
@@ -263,7 +263,8 @@ impl OpeningCheck {
             }
         };
         let &(_, ownership) = merged.directories.iter().find(|(each, _)| is_unopened && *each == union.path_member)?;
-        Some((union.path_member, seen.find_closing_scope(merged, ownership?, ownerships)?))
+        let ownership = ownership.filter(|&each| !is_barrier(each))?;
+        Some((union.path_member, seen.find_closing_scope(merged, ownership, ownerships)?))
     }
 
     /// The path of `start` in the merged tree. The restriction of a union is no barrier, because a `chmod` can lift it unobserved.
@@ -285,49 +286,53 @@ impl OpeningCheck {
         let mut path = view.path.clone();
         for access in view.changed_accesses.iter().rev() {
             let member = path.directories[access.index].0;
-            let mut values = self.list_replacements(access, member, viewer);
-            let last_call = self.registers.get(&member).and_then(|register| register.find_last_call(viewer.site));
-            // A site that has opened a union does not rely on the restriction for another site's write.
-            if values.is_empty()
-                && last_call.is_some()
-                && view.unions.iter().any(|union| union.members.contains(&member))
-            {
-                values.push(access.former.assigned);
+            let assignments = self.list_concurrent_assignments(access, member, viewer);
+            let mut values = Vec::from_iter(assignments.iter().map(|&(_, value)| value));
+            if !assignments.iter().any(|&(timestamp, _)| self.is_replacement(access, timestamp, viewer)) {
+                // A site that has opened a union does not rely on the restriction for another site's write.
+                let last_call = self.registers.get(&member).and_then(|register| register.find_last_call(viewer.site));
+                let is_opened = last_call.is_some() && view.unions.iter().any(|union| union.members.contains(&member));
+                values.push(if is_opened { access.former.assigned } else { access.former.ownership });
             }
-            if !values.is_empty() {
-                path.directories
-                    .splice(access.index..=access.index, values.into_iter().map(|value| (member, Some(value))));
-            }
+            path.directories.splice(access.index..=access.index, values.into_iter().map(|value| (member, Some(value))));
         }
         path
     }
 
-    /// The assignments that `viewer` has instead of the former access of `member`. Each is concurrent with this site's change, and has
-    /// observed all that gave the viewer the former access. The viewer's own assignment of the member on the path stands for all members.
-    fn list_replacements(&self, access: &ChangedAccess, member: Inode, viewer: Viewer) -> Vec<Ownership> {
-        let Some(narrowing_sites) = &access.narrowing_sites else { return Vec::new() };
+    /// The assignments of `member` that `viewer` has, and that are concurrent with this site's change. The viewer's own assignment of the
+    /// member on the path stands for all members.
+    fn list_concurrent_assignments(
+        &self,
+        access: &ChangedAccess,
+        member: Inode,
+        viewer: Viewer,
+    ) -> Vec<(Timestamp, Ownership)> {
         let list_assignments = |directory| {
             let assignments =
                 self.registers.get(&directory).into_iter().flat_map(AccessRegister::list_current_assignments);
             assignments.filter_map(|(timestamp, value, ..)| Some((timestamp?, value)))
         };
-        let is_replacement = |&(timestamp, _): &(Timestamp, Ownership)| {
-            // Only the merge records of the viewer tell what an assignment has observed.
-            let follows_call = |call: Timestamp| {
-                call.origin == timestamp.origin
-                    || timestamp.origin == viewer.site
-                        && call.time
-                            <= get_origin(&self.origins, viewer.site).get_observed_time(call.origin, timestamp.time)
-            };
-            let is_overruled_by = |&call: &Timestamp| viewer.has_observed(&self.origins, call) && !follows_call(call);
-            timestamp.origin != self.site
-                && !follows_call(access.changed_at)
-                && viewer.has_observed(&self.origins, timestamp)
-                && narrowing_sites.iter().all(|&site| site == timestamp.origin)
-                && !access.former.unstable_calls.iter().any(is_overruled_by)
+        let is_concurrent = |&(timestamp, _): &(Timestamp, Ownership)| {
+            !self.follows_call(timestamp, access.changed_at, viewer) && viewer.has_observed(&self.origins, timestamp)
         };
         let own = list_assignments(access.path_member).filter(|(timestamp, _)| timestamp.origin == viewer.site);
-        list_assignments(member).chain(own).filter(is_replacement).map(|(_, value)| value).collect()
+        list_assignments(member).chain(own).filter(is_concurrent).collect()
+    }
+
+    /// Whether the concurrent `assignment` must have observed all that gave `viewer` the former access.
+    fn is_replacement(&self, access: &ChangedAccess, assignment: Timestamp, viewer: Viewer) -> bool {
+        let is_overruled_by = |&call: &Timestamp| {
+            viewer.has_observed(&self.origins, call) && !self.follows_call(assignment, call, viewer)
+        };
+        access.narrowing_sites.as_ref().is_some_and(|sites| sites.iter().all(|&site| site == assignment.origin))
+            && !access.former.unstable_calls.iter().any(is_overruled_by)
+    }
+
+    /// Whether `assignment` is known to have observed `call`. The merge records tell that only for the site of `viewer`.
+    fn follows_call(&self, assignment: Timestamp, call: Timestamp, viewer: Viewer) -> bool {
+        call.origin == assignment.origin
+            || assignment.origin == viewer.site
+                && call.time <= get_origin(&self.origins, viewer.site).get_observed_time(call.origin, assignment.time)
     }
 
     fn get_viewer(&self, ContentChange { timestamp, .. }: &ContentChange) -> Viewer {

@@ -2,7 +2,7 @@
 
 use pandofs_crdt::{
     AccessClass, AttributeUpdate, Attributes as StoredAttributes, Call, Change, FileChange, FileKind, FileUpdate,
-    Inode, Location, Operation, Plan, Stamp, Timestamp, TopologyLock, View,
+    Inode, Location, Operation, Plan, Stamp, Timestamp, TopologyLock, View, is_barrier,
 };
 use pandofs_protocol::{Attributes, Error, is_directory_inode};
 use pandofs_store::{LockMode, Write};
@@ -64,9 +64,10 @@ impl Mutation<'_, '_> {
             let key = RowKey::UnionAccessRace(union.get_representative()).encode();
             self.transaction.write(home, Write::Delete { key });
         }
-        // A `chmod` of a union has seen the writes of its site, for which another site can have restricted the union already.
-        let is_chmod = update.ownership.is_some_and(|new| (new.uid, new.gid) == (previous.uid, previous.gid));
-        let own_causes = (is_chmod && members.union.is_some()).then(|| self.create_first_stamp().timestamp);
+        // A `chmod` that opens a union to everybody publishes the writes of its site, for which another site can have restricted it already.
+        let is_public =
+            update.ownership.is_some_and(|new| (new.uid, new.gid) == (previous.uid, previous.gid) && !is_barrier(new));
+        let own_causes = (is_public && members.union.is_some()).then(|| self.create_first_stamp().timestamp);
         // Each member of a union gets the update, and keeps it if they separate.
         let can_widen = members.union.is_none() && self.service.store.router.network.get_protocol_gate().is_open();
         for &mut (member, ref mut header) in &mut members.headers {

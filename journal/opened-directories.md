@@ -45,6 +45,7 @@ As that lift is no opening that anybody checks, a union's restriction is no barr
 
 At first, any opening restricted the union, and any `chmod` lifted that. A model tester raced a `chown` with a write and a `chmod 700`: the new owner outlived the lift, and read the write
 (`private_chmod_lifts_restriction_of_union`). Now both calls must admit everybody. Requiring an unchanged owner and group instead would have kept modes such as 750, but not the copies of root.
+With that limit, three of twelve runs had restricted files: 4, 7 and 51. Their cause was not traced.
 
 Three real copies with `cp -a` and three with `tar`, of 360 files from two sites at a round trip of 250 ms, left 1 to 47 files restricted without this rule. The first version restricted none of those, but up to 19 of the
 40 files that the faster site wrote next. Both tools call `chown` first, which assigned the restricted mode and left no `FormerAccess` row. It leaves one now. Of twelve runs with two or three sites, one then had five restricted files, and the others none. Without the rule, each of the twelve had 1 to 86.

@@ -408,4 +408,12 @@ The second ran again on `7bf2f39c`, on three cores of a machine with a load aver
 They reported `damaged_log` and `lost_write`. In repetitions of two of those seeds, each of 10 "lost" records had all its bytes in a file. Its parts were interleaved with those of another
 call of its mount, or it followed a partial record, after which the checker's 32-byte units are misaligned.
 
+Both then ran for 20 minutes at once on a debug build of `6048a200`, on the same three cores. On one site, all 229 rounds passed. On three, **5 of 124 rounds failed,** and none reported a lost write.
+
+| Seeds | Violation |
+|---|---|
+| 72039, 72044, 72054 | The partial `writev` |
+| 72019 | Three `fsync` calls reported [uncertain stores](zeroed-pages.md), although nobody truncates and nothing was lost. Not traced. Repeated, it failed in 1 of 13 rounds, and on `7bf2f39c` in 2 of 31 with a debug build and 0 of 12 with a release build |
+| 72102 | The deleting site's read had the tail of a record after a whole one. By reading, its second `pread` continued in another site's version, which is permitted. Not repeated |
+
 Not checked: five sites, backlogs beyond about a million operations, permissions, upgrades, restores, and added sites and nodes.

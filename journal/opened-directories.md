@@ -64,7 +64,7 @@ Not measured. By the code:
 - Other sites show the file until the restriction arrives. That takes a round trip, or as long as the site of the opening is cut off (`write_is_public_until_opening_site_merges_it`).
   If that site is retired first, nobody restricts the file. The second option would close this. In exactly that state the logs are not trimmed, so only its cost stands in the way.
   A `FormerAccess` row for each merged opening would close only the order in which the opening arrives first, and each site would add its own errors on the safe side. Neither was built.
-- A writer's own opening cannot lift the restriction of a file that an earlier cut has brought. That concerns a copy into a directory that only one site has created, or that ends closed to some users, and a writer that had yet to merge the union.
+- A writer's own opening cannot lift the restriction of a file that an earlier cut has brought (`copy_into_new_directory_restricts_public_file`). That concerns a copy into a directory that only one site has created, or that ends closed to some users, and a writer that had yet to merge the union.
   Until that opening, the state equals that of a secret in a directory that another site opens.
 - A site that has opened a union, and then writes there while another site's write restricts it, does not count as having seen it private. Otherwise the job that follows the faster copy would get private files.
 - By reading: a concurrent opening does not count while another site's narrowing of that directory is unstable, or its other change of the access was so at the opening. Nor does an equal move that is older than this site's and came in an earlier cut. Both err on the safe side.

@@ -8,12 +8,13 @@ from pathlib import Path
 from common import IS_CONTROL, Cluster, Result, run_case
 
 
-def check_mode(work_directory: Path) -> Result:
+def check_mode(work_directory: Path, is_union: bool = True) -> Result:
     cluster = Cluster(work_directory, "--sites 2 --shards 2")
     austin, munich = (cluster.get_mount(site) / "out" for site in ("austin", "munich"))
     cluster.run_dev("partition", "austin")
     austin.mkdir(0o700)
-    munich.mkdir(0o700)
+    if is_union:
+        munich.mkdir(0o700)
     cluster.run_dev("heal")
     cluster.sync_sites()
     cluster.run_dev("partition", "austin")
@@ -29,4 +30,5 @@ def check_mode(work_directory: Path) -> Result:
     return Result(mode == 0o644, f"mode={mode:o}")
 
 
-run_case(check_mode)
+if __name__ == "__main__":
+    run_case(check_mode)

@@ -9,7 +9,7 @@ from common import IS_CONTROL, Cluster, Result, run_case, wait_until
 LINE = "line of munich\n"
 
 
-def check_rotation(work_directory: Path) -> Result:
+def check_rotation(work_directory: Path, is_backup_removed: bool = False) -> Result:
     cluster = Cluster(work_directory, "--sites 4 --shards 2")
     names = [site["name"] for site in cluster.get_status()["sites"]]
     austin, munich, bengaluru, relay = map(cluster.get_mount, names)
@@ -27,6 +27,8 @@ def check_rotation(work_directory: Path) -> Result:
     if IS_CONTROL:
         cluster.run_dev("heal")
         cluster.sync_sites()
+    if is_backup_removed:
+        (austin / "job.log.1").unlink()
     (austin / "job.log").rename(austin / "job.log.1")
     cluster.run_dev("heal")
     cluster.sync_sites()
@@ -34,4 +36,5 @@ def check_rotation(work_directory: Path) -> Result:
     return Result(bool(file_names), f"munich's line is in {file_names}")
 
 
-run_case(check_rotation)
+if __name__ == "__main__":
+    run_case(check_rotation)

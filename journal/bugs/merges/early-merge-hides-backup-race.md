@@ -37,7 +37,7 @@ third site caused a false link (`observed_rotation_leaves_conflict_link`). The c
 **Cost.** A call that reuses a vacated name reads one more row, and so does every rename, in the same round trip. A raced name is looked up up to ten times a second, for 10 minutes. Not measured.
 
 **Remains.** A backup that is removed before the writer's link arrives loses the write, if a third site has reused the name, unless the site of the rename does that by its next rename of that name.
-Only that site and the writer's know the name, and the former can find it only by the name, not by the file. The write is also lost if the file's record is on another shard than that name and the rename was stable. A name that
+Only that site and the writer's know the name, and the former can find it only by the name, not by the file (`removed_backup_loses_write_of_cut_off_site`). A row from the file to its vacated name would allow the same check in an unlink, but every rename would write it. It was not built. The write is also lost if the file's record is on another shard than that name and the rename was stable. A name that
 is reused after 10 minutes counts as unrelated. The writer could still publish
 its link after the backup is gone. That was not built: the deletion can be stable by then, and a site that has purged the record would ignore the link and differ for good.
 

@@ -343,3 +343,34 @@ The first row and the last stand in for a fix. The others are costs of fixes, or
 
 The review also corrected the manual. The README, the changelog and semantics.md said or implied that a write which races an opening is always restricted.
 The changelog omitted two fixes that need protocol 5, and the loss of core dumps. One known issue was listed twice, and that of the old `fsck` was outdated.
+
+## Eleventh review: the bug round after 7bf2f39c
+
+A model that had written none of this code read the changes from 7bf2f39c to cec9aadc, and ran none of these tests. No test was deleted, and each case that left
+`expected-failures.txt` keeps its assertion. These verdicts are model-reviewed.
+
+| Test | As strict? | Was the old test wrong? |
+|---|---|---|
+| `follower_reads_prefix`, 7298e8f2 | Yes. It excuses only the last token, and only if that is an unconfirmed append of the reader's own mount, overlaps a kill of that mount and is absent from the final file. | Yes: a reader sees its mount's unsaved appends, which a later kill may lose. |
+| `interrupted_lock_is_free`, 0e36341e | Yes without `--ignore-timing`: the same waits fail, some under another name. CI gives that option, so it now passes a wait of which one recorded holder covers over 1 s. That can hide one leaked lock in the other second, and an `unlock` that the product delays. | Yes: it reported a slow holder as a leaked lock, against the option. |
+| `fill_chunk_disk` of `unsavable_files.py` | Yes. It still requires `ENOSPC`, and only its clean-up accepts a missing probe. | Yes: the creation can get the refusal. |
+| `move_undone_before_upgrade_exposes_write` | Yes. The partition now lasts through the upgrade, and the assertion is unchanged. With 0.4.0 as the previous release, neither it nor `staged_upgrade_exposes_private_write` can show its original bug. | Yes: its set-up relied on a delay. |
+| `ManualCluster` | Yes. It also runs `site create` for an earlier release, and ignores a failure only there. | Yes: 0.4.0 needs that command. |
+| `assert_collected` | Yes. The new `FormerName` rows may stay for one rewrite window, like touches, and must then be gone. | No. The rows are new. |
+| `check_steps` of `exposure.rs`, and the mode `sudden` | Stricter: the first also runs `fsck`, and the second requires that the survivors accept a change. | No. |
+| `late_rewrites.py`, `overlapping_copy_restricts_public_file`, `replaced_backup_loses_write_of_cut_off_site`, `restored_site_adopts_map_of_added_node`, `sync_fails_behind_documented_firewall`, `mapped_page.rs` | Yes. New cases share their bodies, and the defaults give the former steps. | No. |
+| `a_new_leader_waits_while_a_holder_keeps_reporting_watches`, the oracle of `crdt`, the planted bug `open_file_unlock_commits_nothing` | Yes. Only signatures and a variant have changed. | No. |
+
+### Promises that became weaker in that round
+
+limits.md is unchanged.
+
+| Page | Change |
+|---|---|
+| promises.md, P2, and recovery-points.md | One rename of a directory is no longer excepted. But the new exception also covers two renames of the file itself, which the old text protected. Only the last rename counts as an opening. |
+| semantics.md | A site that has opened a union does not count it as private while another site's write restricts it. An equal `chmod` lifts such a restriction even before it arrives. |
+| recovery-points.md | After a restart of a site, the lag is `null` until it has a report of every other site, not of one. |
+| open-files.md | A deleted file that is being rewritten can reappear empty. On full disks, other mounts wait for a released range of a mapped file, and the release can outlast the call timeout. A stalled file fails the changes of more users. |
+| snapshots.md | A `chmod` protects an earlier version through at most 15 renames, and such a read needs all shards. |
+
+The first row stands in for a fix, and has a case that is expected to fail. The others are costs of fixes.

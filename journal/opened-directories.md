@@ -67,6 +67,8 @@ Not measured. By the code:
 - A writer's own opening cannot lift the restriction of a file that an earlier cut has brought (`copy_into_new_directory_restricts_public_file`). That concerns a copy into a directory that only one site has created, or that ends closed to some users, and a writer that had yet to merge the union.
   Until that opening, the state equals that of a secret in a directory that another site opens.
 - A site that has opened a union, and then writes there while another site's write restricts it, does not count as having seen it private. Otherwise the job that follows the faster copy would get private files.
+  A model tester met that leak in 3 of 1,100 random histories (`restricted_union_publishes_write_of_its_opener`).
+- The same tester still saw restricted public files after some concurrent runs of `tar`, `cp -a`, `rsync -a` and `install -d`.
 - By reading: a concurrent opening does not count while another site's narrowing of that directory is unstable, or its other change of the access was so at the opening. Nor does an equal move that is older than this site's and came in an earlier cut. Both err on the safe side.
 - Edits that are saved after their site has merged the opening have observed it.
 - An opening that commits while a merge is past its check acts as if it had followed that merge.

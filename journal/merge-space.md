@@ -37,3 +37,6 @@ That this caused the timeout is a guess. Two runs of the final version passed si
 Another program, file data on the same disk or changes from other sites can take the reserve, and a disk that 0.4.0 has filled lacks it. A merge then starts only once its output fits. The case has 250 MiB left for 1.1 GB of files, and passes
 in this way. With 250 MiB left for the files with attributes, deleting 70% freed nothing: the site stayed up, and creations gave `ENOSPC`.
 With much less, the tombstones fill the disk first, and the site fails calls until someone frees space.
+
+A model tester once saw 32 threads use up the reserve of 600 MiB disks when they deleted files that a snapshot held: 14 calls gave `ETIMEDOUT`, 1,958 gave `EIO`, and the site recovered by itself. The machine was overloaded.
+Ten further runs had no error, and left at least 8 MiB. The cause is unknown, and there is no case.

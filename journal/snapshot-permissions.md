@@ -33,4 +33,5 @@ A file that is created after its predecessor was deleted, as by `git checkout`, 
 created private and then deleted, only the history knows it (`renamed_new_file_hides_chmod_from_snapshot`). The earlier rule covered those files at their
 own site, by closing the public ones too. To track them, each deletion would have to leave a row. The first three options above are the fixes that are left.
 
-The search follows 16 names in turn, and a row keeps its 32 newest renames. Nothing is tracked until an upgrade from 0.4.0 has ended.
+The search follows 16 names in turn, and a row keeps its 32 newest renames. A model tester passed that limit with 40 rotations of a log
+(`many_rotations_hide_chmod_from_snapshot`). One row for each rename would remove it, but would grow with each rotation, and was not tried. Nothing is tracked until an upgrade from 0.4.0 has ended.

@@ -29,7 +29,7 @@ Restoring 102,400 deleted files to a new path took 21.9 s, and 19.0 s before. Th
 
 ## What remains
 
-A file that is created after its predecessor was deleted, as by `git checkout`, is not tracked until it loses readers. If it is renamed before that, or is
+A file that gets a name after its predecessor was deleted, as by `git checkout`, is not tracked until it loses readers. If it is renamed before that, or is
 created private and then deleted, only the history knows it (`renamed_new_file_hides_chmod_from_snapshot`). The earlier rule covered those files at their
 own site, by closing the public ones too. To track them, each deletion would have to leave a row. The first three options above are the fixes that are left.
 

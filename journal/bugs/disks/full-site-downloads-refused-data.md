@@ -12,3 +12,6 @@ Found by a model tester.
 - **Limit.** A quota that refuses writes although the file system reports free space still causes repeated downloads.
 - **Also seen.** On a busy machine, `full_site_keeps_deleted_file_beside_rewrites` left the site full in 2 of 7 runs with the fix, and in 1 of 6 without.
 - **Test.** `a_full_site_downloads_no_refused_chunks_until_it_has_space`.
+
+On an overloaded machine, `full_site_keeps_deleted_file_beside_rewrites` later failed in 1 of 6 runs: `sync` timed out, and 143 MiB stayed stored. It passed 6 of 6 before
+[renamed directories counted as openings](../sync-and-lag/renamed-directory-ends-rewrite.md), which adds no opening in that case. The cause is not traced.

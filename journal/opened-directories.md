@@ -43,6 +43,8 @@ cannot be told from secrets. Only its own later `chmod` shows that they are publ
 The restriction has the write as its only cause. Each `chmod` that opens a union to everybody lists its own timestamp as an observed cause, so it lifts those of its site in any order of delivery. Release 0.4.0 merges both operations alike.
 As that lift is no opening that anybody checks, a union's restriction is no barrier for the writes of other sites: those are restricted as files.
 
+The first version also took a public member for private if it had only recorded the access of its union, and so undid a `chmod` (`create_undoes_chmod_of_union`).
+
 At first, any opening restricted the union, and any `chmod` lifted that. A model tester raced a `chown` with a write and a `chmod 700`: the new owner outlived the lift, and read the write
 (`private_chmod_lifts_restriction_of_union`). Now both calls must admit everybody. Requiring an unchanged owner and group instead would have kept modes such as 750, but not the copies of root.
 With that limit, three of twelve runs had restricted files: 4, 7 and 51. Their cause was not traced.

@@ -255,11 +255,20 @@ impl OpeningCheck {
         let opened = seen.find_highest_opened(merged, ownerships)?;
         let union = view.unions.iter().find(|union| union.members.contains(&opened))?;
         let own_member = union.own_member?;
-        let is_unopened = match self.registers.get(&own_member)?.find_last_call(viewer.site) {
+        let register = self.registers.get(&own_member)?;
+        let is_unopened = match register.find_last_call(viewer.site) {
             Some(call) => call > change.timestamp,
+            // A member that is private only by its union awaits no `chmod`, unless an earlier write of that site has restricted the union.
             None => {
-                let &(_, ownership) = seen.directories.iter().find(|(each, _)| *each == own_member)?;
-                is_barrier(ownership.or_else(|| ownerships.get(&own_member).copied())?)
+                let get_member = |access: &ChangedAccess| view.path.directories[access.index].0;
+                let accesses =
+                    view.changed_accesses.iter().filter(|access| union.members.contains(&get_member(access)));
+                let own_access = accesses.clone().find(|access| get_member(access) == own_member);
+                let registers = union.members.iter().filter_map(|member| self.registers.get(member));
+                let mut causes = (accesses.flat_map(|access| access.former.unstable_calls.iter().copied()))
+                    .chain(registers.flat_map(|each| each.get_restrictions().list_causes()));
+                is_barrier(own_access.map_or_else(|| register.get_assigned_value(), |access| access.former.assigned))
+                    || causes.any(|cause| cause.origin == viewer.site)
             }
         };
         let &(_, ownership) = merged.directories.iter().find(|(each, _)| is_unopened && *each == union.path_member)?;

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 
+use super::buffer::Buffer;
 use super::state::{HandleId, Job};
 use super::{File, OpenFiles, SessionLookup};
 use crate::{Client, ThreadId};
@@ -32,6 +33,14 @@ impl File {
     /// Makes the held or lost locks of this handle guard further sessions. `list_sessions` runs only if there are such locks.
     pub fn add_guarded_sessions(&self, list_sessions: impl FnOnce() -> Vec<u32>) {
         self.buffer.get_table().add_guarded_jobs(self.id, || list_sessions().into_iter().map(Job::Session));
+    }
+}
+
+impl Buffer {
+    /// The inode number by which a [`MappingLookup`] or a [`SessionFileLookup`] names this file.
+    pub(super) fn get_shown_number(&self) -> u64 {
+        let number = self.lock_state().get_base().get_inode_number();
+        self.get_table().to_shown_number.get().map_or(number, |convert| convert(number))
     }
 }
 
@@ -69,6 +78,11 @@ impl Client {
         self.shared.open_files.list_session_inodes.set(Some(list_session_inodes));
     }
 
+    /// For a mount that shows other inode numbers than those of the nodes. Call it before any open.
+    pub fn set_inode_number_conversion(&self, to_shown_number: Box<dyn Fn(u64) -> u64>) {
+        self.shared.open_files.to_shown_number.get_or_init(|| to_shown_number);
+    }
+
     /// Attributes the unsaved stores up to the edit `last_number` to the job of this client, if its thread maps their file.
     pub(super) async fn claim_mapped_stores(&self, last_number: u64) {
         let (mut buffers, runtime, thread) = (self.list_savable_buffers(), self.get_runtime(), self.thread);
@@ -79,7 +93,7 @@ impl Client {
         let Some(list_inodes) = lookup.filter(|_| !buffers.is_empty()) else { return };
         let (job, read) = (self.find_job(), runtime.run_blocking(move || list_inodes(thread)));
         let numbers = runtime.run_with_timeout(self.get_call_timeout(), read).await.unwrap_or_default();
-        buffers.retain(|buffer| numbers.contains(&buffer.lock_state().get_base().get_inode_number()));
+        buffers.retain(|buffer| numbers.contains(&buffer.get_shown_number()));
         buffers.iter().for_each(|buffer| buffer.lock_state().add_storing_job(job));
     }
 

@@ -34,7 +34,7 @@ impl Client {
             // The other edits of these jobs were marked at the loss. Newer ones have followed the release of its handle.
             let (callers, mappers): (Jobs, Jobs) = jobs.iter().partition(|job| job.is_caller());
             for buffer in table.list_all_buffers() {
-                let number = buffer.lock_state().get_base().get_inode_number();
+                let number = buffer.get_shown_number();
                 let is_used = numbers.as_ref().is_none_or(|numbers| numbers.contains(&number));
                 if is_used && buffer.lock_state().handles.add_unguarded_mappers(&jobs) {
                     callers.iter().for_each(|&job| buffer.lock_state().add_storing_job(job));

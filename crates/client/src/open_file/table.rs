@@ -78,6 +78,7 @@ pub(crate) struct OpenFiles {
     pub(super) find_job_session: OnceCell<SessionLookup>,
     pub(super) list_mapped_inodes: Cell<Option<MappingLookup>>,
     pub(super) list_session_inodes: Cell<Option<SessionFileLookup>>,
+    pub(super) to_shown_number: OnceCell<Box<dyn Fn(u64) -> u64>>,
     pub(super) list_ancestor_sessions: OnceCell<AncestorLookup>,
     /// Its recent results, by the thread and its job.
     pub(super) ancestor_jobs: RefCell<BTreeMap<(u32, Job), Jobs>>,
@@ -115,6 +116,7 @@ impl OpenFiles {
             find_job_session: OnceCell::new(),
             list_mapped_inodes: Cell::new(None),
             list_session_inodes: Cell::new(None),
+            to_shown_number: OnceCell::new(),
             list_ancestor_sessions: OnceCell::new(),
             ancestor_jobs: RefCell::default(),
             uses_page_caches: Cell::new(false),

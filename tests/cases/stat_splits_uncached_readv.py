@@ -3,6 +3,7 @@
 page cache and another thread calls `fstat`. The next `read` at the offset where the last has ended gets the current version.
 """
 
+import mmap
 import os
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -12,6 +13,7 @@ from common import MIB, Cluster, Result, run_case
 
 BUFFER_COUNT = 1024
 BUFFER_BYTES = 100
+BUFFER_STRIDE = 128
 DURATION_SECONDS = 3
 
 
@@ -26,6 +28,12 @@ def rewrite_file(descriptor: int, versions: list[bytes], deadline: float) -> Non
 def poll_attributes(descriptor: int, deadline: float) -> None:
     while time.monotonic() < deadline:
         os.fstat(descriptor)
+
+
+def allocate_buffers() -> list[memoryview]:
+    """None crosses a page boundary, at which the kernel can split it between two requests."""
+    memory = memoryview(mmap.mmap(-1, BUFFER_COUNT * BUFFER_STRIDE, flags=mmap.MAP_PRIVATE))
+    return [memory[offset:offset + BUFFER_BYTES] for offset in range(0, len(memory), BUFFER_STRIDE)]
 
 
 def check_reads(work_directory: Path) -> Result:
@@ -43,7 +51,7 @@ def check_reads(work_directory: Path) -> Result:
         futures = [executor.submit(rewrite_file, writer, versions, deadline), executor.submit(poll_attributes, reader, deadline)]
         while time.monotonic() < deadline:
             saved_index = max(0, len(versions) - 2)
-            buffers = [bytearray(BUFFER_BYTES) for _ in range(BUFFER_COUNT)]
+            buffers = allocate_buffers()
             os.preadv(reader, buffers, 0)
             read_count += 1
             wrong_count += any(buffer not in versions[saved_index:] for buffer in buffers)

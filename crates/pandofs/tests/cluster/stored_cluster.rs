@@ -6,6 +6,7 @@
 //!
 //! From format 4 on, both have filesets with policies, and compressed chunks. The tables and the logs of munich have installed
 //! runs in a `cluster` archive, and its inboxes have frames in a `backlog` archive. Their generation fails otherwise.
+//! From format 5 on, a `cluster` archive has tracked files, and a directory whose opening is not yet stable.
 
 use std::collections::BTreeMap;
 use std::fmt::Write;
@@ -229,7 +230,9 @@ fn write_archive(archive: &Path) {
     write_objects(&mounts[0]);
     create_single_writer_fileset(&mounts[0]);
     fs::write(mounts[0].join("data/only-in-snapshot"), generate_bytes(3, 20_000)).unwrap();
+    run_script(&mounts[0], "echo 0 > data/protected; mkdir -m 700 opened");
     run_script(&mounts[0], "pandofs snapshot create stored --expires never; rm data/only-in-snapshot");
+    run_script(&mounts[0], "sed -i s/0/1/ data/protected; chmod 600 data/protected; rm data/protected");
     run_script(&mounts[0], "mkdir tagged; echo tagged > tagged/file; pandofs tag create stored tagged");
     write_conflicts(&cluster);
     wait_until("the directory is split", || has_split_directory(&cluster));
@@ -263,7 +266,7 @@ fn write_archive(archive: &Path) {
 
     cluster.run_command("dev partition DIR munich");
     fs::write(mounts[0].join("data/unshipped"), generate_bytes(2, 70_000)).unwrap();
-    run_script(&mounts[0], "mkdir logged; echo logged > logged/file; mv split/1 logged/; rm split/2");
+    run_script(&mounts[0], "mkdir logged; echo logged > logged/file; mv split/1 logged/; rm split/2; chmod 777 opened");
     let expected = describe_site(&cluster, 0);
     for kind in [
         "name_clash",

@@ -267,6 +267,10 @@ fn write_archive(archive: &Path) {
     cluster.run_command("dev partition DIR munich");
     fs::write(mounts[0].join("data/unshipped"), generate_bytes(2, 70_000)).unwrap();
     run_script(&mounts[0], "mkdir logged; echo logged > logged/file; mv split/1 logged/; rm split/2; chmod 777 opened");
+    // Compaction would rewrite the installed runs while austin is described.
+    for index in 0..3 {
+        cluster.run_command(&format!("dev node kill DIR munich-{index}"));
+    }
     let expected = describe_site(&cluster, 0);
     for kind in [
         "name_clash",

@@ -417,3 +417,59 @@ Both then ran for 20 minutes at once on a debug build of `6048a200`, on the same
 | 72102 | The deleting site's read had the tail of a record after a whole one. By reading, its second `pread` continued in another site's version, which is permitted. Not repeated |
 
 Not checked: five sites, backlogs beyond about a million operations, permissions, upgrades, restores, and added sites and nodes.
+
+## Version 0.5.0, after its last fix
+
+A model tester, which had written none of the code, checked a release build of `cff4eaee` for 15 minutes. It used `tests/promise-checker`, changed only to give each client its own
+process session, and three checkers of earlier testers. Those are not in the repository, and were not tested with planted errors.
+
+**None of these runs lost saved data, returned wrong content, showed an invalid tree or failed to converge. One found a [new bug](bugs/merges/leader-change-forgets-idle-delegation.md), a wrong mode.
+The machine was busy, with load averages of up to 146 on 32 cores. Time limits were missed, and no control ran on idle processors.**
+
+| Promise | Checks of the promise checker | Of the others | Violations |
+|---|---|---|---|
+| P1. Saved writes are durable, and take effect once | 6,407 | 1,352 | 0 |
+| P1. Refusals have no effect, and no write succeeds without a quorum | 540 | 0 | 0 |
+| P1. Only documented errors, hard mounts wait, and nodes recover | 61,116 | 13,292 | 0 |
+| P1. A refusal takes at most 15 s | 145 | 0 | **3** (A, B) |
+| P1. Writes resume within 2 s | 3,147 | 0 | **80** (C) |
+| P2. The lag, `sync` and the loss of a site | 16,686 | 0 | 0 |
+| P3. Own writes, causal order, write order and atomic content | 16,651 | 6,583 | 0 |
+| P4. Identical trees, in time | 7 | 906 | 0 |
+| P5. Valid trees | 27,541 | 7,449 | 0 |
+| P6. Suffixes, unions and attributes | 4,957 | 0 | 0 |
+| P7. No lost version | 2,063 | 3,604 | 0 |
+| P8. A partition delays no local call | 2,886 | 0 | **24** (C) |
+| P9. Linearizability, locks, mappings and SQLite | 17,762 | 703 | 4 reports (B, D) |
+| A sequential history through changing mounts and sites equals that on tmpfs | 0 | 4,260 | **1** (E) |
+| A silent mount delays others briefly | 3,986 | 0 | **114** (C) |
+| A race exposes no private content | 0 | 5,547 | 0 |
+| Snapshots, tags, clones, filesets, quotas and `status` | 5,500 | 0 | 0 |
+
+- **A.** Two writes failed after 16.3 and 16.6 s. They began just after their mount had been killed and replaced, and it was cut off 12 s later. That fits the 4 s that P1 adds for a call which waits for a delegation.
+- **B.** A link fault of 18 s left a hard mount with a minority of the nodes, and another mount took its delegation. Its `close` failed after 15.9 s, and three sites showed the one conflict copy, as documented.
+- **C.** **Not traced.** The printed calls were slow, but did not fail, and at most 11% of the processors were idle. The longest of them took 6.8 s. The longest write with a quorum took 19.5 s, in seed 49003.
+- **D.** SQLite reported "database disk image is malformed" once, as its mount resumed from a pause of 22 s. That fits the `EIO` of a [fenced read](promise-check-after-speed-work.md), but the mount's log of that time was not kept.
+  All final databases were intact, and had every commit.
+- **E.** The new bug. A directed case shows it in 3 of 3 runs.
+
+The commands:
+
+    promise_history.py --seed 49001 --sites 2 --nodes 3 --shards 3 --duration-s 120 --delay-factor 3 --ignore-timing --mount-faults pause_mount,pause_mount_long,kill_mount \
+        --faults kill,pause,kill_quorum,pause_quorum,restart_site,cut_mount,split_site,isolate_node,restarts
+    promise_history.py --seed 49002 --sites 3 --nodes 3 --shards 3 --duration-s 80 --lose-site --wan-mbit 10 --ignore-timing --mount-faults kill_mount \
+        --workloads durable,rewrites,incomplete --faults kill,pause,restart_site,kill_quorum
+    promise_history.py --seed 49003 --sites 3 --nodes 4 --shards 3 --duration-s 110 --delay-factor 4 --ignore-timing --mount-faults pause_mount --mount-options=--hard \
+        --faults kill,pause,kill_quorum,wipe,rollback,add,drain,rolling_restart,split_site,slow_disk
+
+| Other checker | Seed | Load and faults |
+|---|---|---|
+| Comparison with tmpfs | 4901 | 16 jobs for 70 s on hard mounts of two sites, with snapshots, partitions, and killed and paused nodes and mounts |
+| The same, for data under locks | 4902 | 40 groups of jobs for 80 s, with paused and cut-off mounts, and losses of the quorum |
+| Random races | 4903 | 900 directories at three sites, with partial merges |
+| Model checker | 4904 | 70 s on ext4, with power losses, disk errors and partitions. `bench metadata` ran beside it, and verified 126,987 answers. |
+
+The load that had deadlocked a mount before `e35b741d` ran four times without a hang. That shows little: two ran at once, not three as at first, and a build with the bug passed four such runs too.
+
+Not checked: the time limits on idle processors, five sites, full or corrupt disks, collection, large backlogs, `write_order=session`, `--no-cache`, upgrades, restores, added sites,
+certificates, and permissions beyond modes and owners. The loads of `tests/stress` did not run.

@@ -374,3 +374,13 @@ limits.md is unchanged.
 | snapshots.md | A `chmod` protects an earlier version through at most 15 renames, and such a read needs all shards. |
 
 The first row stands in for a fix, and has a case that is expected to fail. The others are costs of fixes.
+
+## Twelfth review: the last changes of that round
+
+A model that had written none of this code read these changes. It ran only the first test, which passed. These verdicts are model-reviewed.
+
+| Test | As strict? | Was the old test wrong? |
+|---|---|---|
+| `stat_splits_uncached_readv`, cff4eaee | Yes. The number and size of the buffers and the assertion are unchanged. No buffer crosses a page boundary now, so the case says nothing of one that does. | Yes: P3 lets a read beside an overwrite mix versions, and the kernel can split such a buffer between two requests. |
+| The copy of `file_data_stress.py`, 90d09307 | The checks are unchanged, but the load is slightly weaker. It ignores the count that `copy_file_range` returns. So a short copy is no longer completed, has a size that no version has, and its bytes go unchecked. | Yes: only one call copies from one version, and the check identifies a version by its size. That this caused the failure of seed 4509 rests on its log. |
+| `a_deferred_release_ends_with_the_last_mapping`, de21ffe4 and 78ca39b1 | Yes. It still requires an exact result of the release, now success instead of `ENOSPC`. The next holder must still get the lock, `ledger` must stay unchanged, and its `sync` must fail. | No. The product has changed: the deferred lock belongs to the buffer, so the handle has none to release. |

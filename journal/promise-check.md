@@ -448,7 +448,7 @@ The machine was busy, with load averages of up to 146 on 32 cores. Time limits w
 
 - **A.** Two writes failed after 16.3 and 16.6 s. They began just after their mount had been killed and replaced, and it was cut off 12 s later. That fits the 4 s that P1 adds for a call which waits for a delegation.
 - **B.** A link fault of 18 s left a hard mount with a minority of the nodes, and another mount took its delegation. Its `close` failed after 15.9 s, and three sites showed the one conflict copy, as documented.
-- **C.** **Not traced.** The printed calls were slow, but did not fail, and at most 11% of the processors were idle. The longest of them took 6.8 s. The longest write with a quorum took 19.5 s, in seed 49003.
+- **C.** **Not traced.** The printed calls were slow, but did not fail, and at most 11% of the processors were idle. The longest call under these three limits took 6.8 s. The longest write with a quorum took 19.5 s, in seed 49003.
 - **D.** SQLite reported "database disk image is malformed" once, as its mount resumed from a pause of 22 s. That fits the `EIO` of a [fenced read](promise-check-after-speed-work.md), but the mount's log of that time was not kept.
   All final databases were intact, and had every commit.
 - **E.** The new bug. A directed case shows it in 3 of 3 runs.

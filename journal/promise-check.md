@@ -422,6 +422,7 @@ Not checked: five sites, backlogs beyond about a million operations, permissions
 
 A model tester, which had written none of the code, checked a release build of `cff4eaee` for 15 minutes. It used `tests/promise-checker`, changed only to give each client its own
 process session, and three checkers of earlier testers. Those are not in the repository, and were not tested with planted errors.
+The only later change of the code undid [one fix](bugs/merges/move-restricts-closed-file.md).
 
 **None of these runs lost saved data, returned wrong content, showed an invalid tree or failed to converge. One found a [new bug](bugs/merges/leader-change-forgets-idle-delegation.md), a wrong mode.
 The machine was busy, with load averages of up to 146 on 32 cores. Time limits were missed, and no control ran on idle processors.**

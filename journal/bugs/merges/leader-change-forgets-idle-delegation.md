@@ -10,4 +10,4 @@ Found by a model tester, in the [last promise check](../../promise-check.md#vers
 - **Cause, by reading.** The [earlier fix](move-restricts-closed-file.md) marks the delegation idle at the `close`, and the mount dies before it returns it. A new leader's `FileState::inherit_row` sets
   `granted_ticket` to the row's `idle_ticket`. So `is_idle` is false again, and the merge assumes unsaved edits. A rename takes the same path, but was not tried. Nor was a running mount whose leader changes within 1 s of the `close`.
 - **Fix.** None was tried. The row would have to tell an idle holder from one that the former leader has granted the delegation again.
-- **Test.** None is in `tests/cases` yet.
+- **Test.** `leader_change_restricts_closed_file` is expected to fail. The earlier fix has since been undone, so its control can fail too.

@@ -102,8 +102,6 @@ pub(super) enum Activity {
     Close,
     /// The next commit returns the delegation.
     Return,
-    /// The next commit keeps a delegation that no handle needs, and marks it idle.
-    IdleMark,
     /// The pages can have stores that were made under a lost lock.
     UnguardedStores,
     /// The next commit stores the locks that the client has granted itself.

@@ -5,7 +5,6 @@ use std::pin::pin;
 use std::rc::Rc;
 
 use futures_util::future::{OptionFuture, join, join_all};
-use pandofs_protocol::Disposition;
 use pandofs_protocol::limits::MAX_GROUP_COMMIT_COUNT;
 use tokio::sync::oneshot;
 
@@ -148,35 +147,7 @@ impl Buffer {
         self.prune_former_bases();
         self.discard_unneeded_edits();
         self.schedule_idle_return();
-        if self.needs_idle_mark() {
-            self.client.get_runtime().spawn(self.clone().commit_idle_mark());
-        }
         self.notify_waiters();
-    }
-
-    /// Whether the leader takes the closed file for one with unsaved edits, until the mount returns its delegation. A merge
-    /// that moves it meanwhile would restrict it.
-    fn needs_idle_mark(&self) -> bool {
-        let is_delegated = self.get_table().uses_page_caches.get() && self.get_epoch().is_some();
-        is_delegated && !self.is_committing.get() && !self.needs_delegation() && {
-            let state = self.lock_state();
-            state.get_linkage() == Linkage::Linked && !state.access.needs_confirmation()
-        }
-    }
-
-    /// For a close whose commit has kept the delegation in use, or that had nothing to commit.
-    async fn commit_idle_mark(self: Rc<Self>) {
-        let activity = self.start_activity(Activity::IdleMark);
-        if !self.needs_idle_mark() || self.choose_disposition() != Disposition::Idle {
-            return;
-        }
-        self.client.start_transaction(vec![self.clone()], None);
-        drop(activity);
-        self.wait_until(|| !self.is_committing.get()).await;
-        // A writer can have opened the file during the commit.
-        if self.needs_delegation() {
-            self.clear_idle_mark();
-        }
     }
 
     fn needs_delegation(&self) -> bool {

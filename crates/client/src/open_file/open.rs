@@ -241,10 +241,6 @@ impl Buffer {
         if !had_reader && self.has_cached_reader() && self.acquisitions[1].borrow().is_some() {
             self.start_refresh(&Caller { client: client.clone(), mask: access }, None).await?;
         }
-        // The release of another handle can have set the mark during this open.
-        if handle.as_ref().is_some_and(File::is_writable) {
-            self.clear_idle_mark();
-        }
         Ok(handle)
     }
 }

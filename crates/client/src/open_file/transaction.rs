@@ -321,7 +321,7 @@ impl Buffer {
         Member { buffer: self.clone(), commit, manifest: flush.map(|(_, manifest)| manifest) }
     }
 
-    pub fn choose_disposition(&self) -> Disposition {
+    fn choose_disposition(&self) -> Disposition {
         let has_activity = |expected| self.has_activity(|activity| activity == expected);
         let has_waiter = has_activity(Activity::Waiter(Level::Write)) || has_activity(Activity::Waiter(Level::Map));
         let (has_locks, may_have_stores, state) = (self.has_granted_locks(), self.may_have_stores(), self.lock_state());
@@ -335,10 +335,7 @@ impl Buffer {
             Disposition::Return
         } else if !is_closed || has_waiter {
             Disposition::Keep
-        } else if !can_have_pages
-            && !has_activity(Activity::IdleMark)
-            && !(has_activity(Activity::Close) && (self.expects_edit(&state) || has_locks))
-        {
+        } else if !can_have_pages && !(has_activity(Activity::Close) && (self.expects_edit(&state) || has_locks)) {
             Disposition::Return
         } else if has_locks || may_have_stores {
             // The handle can have further descriptors or a mapping, and these use the delegation without a call.
